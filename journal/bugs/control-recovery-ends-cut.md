@@ -8,7 +8,9 @@ A standby of three that had lost two nodes had the same fault without any restar
 **Cause.** The command re-forms the control group before it refills any shard. A group that may lack a committed cut requires the primary's watermark, so the site has no cut until it has caught up.
 
 **Fix.** The survivors refuse the order of an unforced removal if it would end a cut that they have (O5), and check that again when they re-form the group.
-The command asks them before it lifts the lag limit. Its message names `--force`, which already meant giving the cut up.
+The command asks them before it lifts the lag limit, although a survivor that still awaits its observers refuses only afterwards. Its message names `--force`, which already meant giving the cut up.
+
+An independent tester (a model), on that fix, restarted survivors that were outside the control group. They knew no cut, and took that for a site without one. An unknown cut now counts, except during the first copy (`TestRemovalOfAllControlNodesAfterRestartKeepsCut`).
 
 | Rejected option | Objection |
 |---|---|

@@ -65,5 +65,7 @@ func (a *Agent) wouldRecoveryEndCut() bool {
 		}
 		cut = max(cut, group.machine.Cut)
 	}
-	return cut != 0 && cut >= a.state.RequiredCut && !a.state.HasRecoveredControlGroup
+	// A process that has heard no control leader may not know the cut.
+	isCutUnknown := cut == 0 && a.view.leader == 0 && a.state.Remote.GetLimitState() != wire.LimitState_LIMIT_FIRST_COPY
+	return (isCutUnknown || cut != 0 && cut >= a.state.RequiredCut) && !a.state.HasRecoveredControlGroup
 }

@@ -96,8 +96,13 @@ var formationMutants = []mutant{
 	},
 	{
 		name: "O5 an unforced removal ends a cut that its nodes could prove", test: "TestRemovalFromTwoNodesAfterSurvivorRestartKeepsStalledCut",
-		original:    `return cut != 0 && cut >= a.state.RequiredCut && !a.state.HasRecoveredControlGroup`,
-		replacement: `return cut != 0 && false`,
+		original:    `cut != 0 && cut >= a.state.RequiredCut) &&`,
+		replacement: `false) &&`,
+	},
+	{
+		name: "O5 an unknown cut counts as none", test: "TestRemovalOfAllControlNodesAfterRestartKeepsCut",
+		original:    `isCutUnknown := cut == 0 &&`,
+		replacement: `isCutUnknown := false &&`,
 	},
 	{
 		name: "O5 an accepted order outlasts the proof of the cut", test: "TestRemovalFromTwoNodesAtPrimaryLossKeepsCut",

@@ -336,8 +336,11 @@ func (o standbyOutage) requireRefusalThatKeepsCut(deadMachines ...*machine) {
 	for _, m := range deadMachines {
 		order.LostNodes = append(order.LostNodes, uint32(m.settings.ID))
 	}
-	o.process.sleep(5 * time.Second)
-	o.sendRecoveryOrder(o.listMachines(west), order, func(_ *machine, err error) { isRefused = strings.Contains(err.Error(), "--force") })
+	// The command repeats its order. The first may only end the survivors' wait for their observers.
+	for range 2 {
+		o.process.sleep(5 * time.Second)
+		o.sendRecoveryOrder(o.listMachines(west), order, func(_ *machine, err error) { isRefused = strings.Contains(err.Error(), "--force") })
+	}
 	o.process.sleep(8 * time.Second)
 	if o.requirePromotionWithoutPrimary(o.process); !isRefused {
 		o.fail("removal", "the order was accepted, expected a refusal that names --force")
@@ -374,6 +377,19 @@ func TestRemovalOfControlMajorityKeepsStalledCut(t *testing.T) {
 				o.crashUntilPrimaryLoss(m)
 			}
 		})
+		o.requireRefusalThatKeepsCut(deadMachines...)
+	})
+}
+
+func TestRemovalOfAllControlNodesAfterRestartKeepsCut(t *testing.T) {
+	runOutageScript(t, Options{standbyShapes: []siteShape{{5, 1}}, shardCount: 5}, func(o standbyOutage) {
+		isControlNode := func(m *machine) bool { return slices.Contains(o.getState().Control.Nodes, uint32(m.settings.ID)) }
+		survivors := slices.DeleteFunc(o.listMachines(west), isControlNode)
+		deadMachines := slices.DeleteFunc(o.listMachines(west), func(m *machine) bool { return !isControlNode(m) })
+		for _, m := range deadMachines {
+			o.crashUntilPrimaryLoss(m)
+		}
+		restartAfter(o.process, time.Second, survivors...)
 		o.requireRefusalThatKeepsCut(deadMachines...)
 	})
 }
