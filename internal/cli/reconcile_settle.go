@@ -34,8 +34,8 @@ then exits with an error. It always refuses:
     other keys. --include-inserts applies these too, and keeps the other checks;
   - an entry with a key that a client has written or deleted since the fork, even
     as part of a range, because the client may have repeated the transaction;
-  - an entry with a key that a commit has read or checked since the fork, or that
-    shares a hash tag or a prefix with a range that one has read, for that reason;
+  - an entry with a key that a commit with writes may have read or checked since
+    the fork, for that reason. Ranges and large reads count by hash tag or prefix;
   - an entry from a fork before deployment version 5, which records those reads;
   - an entry whose conditions or reads may no longer hold: they were on keys that
     it does not write, or an earlier entry on one of its keys has been dismissed;

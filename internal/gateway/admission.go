@@ -199,6 +199,16 @@ func (r *route) countsAsWrite(prepare *wire.Prepare) bool {
 	return len(prepare.Mutations) > 0 && (!r.announcement.GetAcceptsDeletes() || !kv.Mutations(prepare.Mutations).IsDeletion())
 }
 
+// hasWrites reports whether a transaction can store a row. The deletion of an empty range can leave a tombstone.
+func hasWrites(prepares []wire.Prepare) bool {
+	for index := range prepares {
+		if len(prepares[index].Mutations) > 0 || prepares[index].DeletedRangeCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func measureMutations(prepares []wire.Prepare) (byteCount int) {
 	for index := range prepares {
 		byteCount += len(prepares[index].Mutations)

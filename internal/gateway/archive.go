@@ -10,7 +10,7 @@ import (
 // reconciliation log's own commits need almost none, and the standby's return can depend on them.
 func (a *admissionControl) checkArchiveSpace(id kv.TxnID, prepares []wire.Prepare) *pb.Error {
 	err := a.checkFullArchive()
-	if err == nil || id.IsReserved() || measureMutations(prepares) == 0 {
+	if err == nil || id.IsReserved() || !hasWrites(prepares) {
 		return nil
 	}
 	a.stats.DiskRefusalCount.Add(1)

@@ -129,9 +129,10 @@ func (commit *commitOperation) prepare(s *services, call *Call) {
 			return
 		}
 	}
+	hasNoWrites := !hasWrites(commit.prepares)
 	for index := range commit.prepares {
 		prepare := &commit.prepares[index]
-		prepare.StartTimestamp = uint64(call.timestamp)
+		prepare.StartTimestamp, prepare.HasNoWrites = uint64(call.timestamp), hasNoWrites
 		prepare.Priority = cmp.Or(prepare.Priority, prepare.StartTimestamp)
 		binding := getBinding(call.readPoint)
 		if prepare.PendingFetch = binding.GetPendingFetch(); binding.GetShard() == prepare.Shard {

@@ -56,6 +56,7 @@ func (b *budgets) getMaxWriteBytes() uint32 {
 }
 
 // checkMutations returns why a transaction with mutations cannot be accepted, or FAILURE_NONE.
-func (b *budgets) checkMutations(mutations kv.Mutations) wire.Failure {
-	return b.checkCapacity(len(mutations) > 0 && (!b.acceptsOnlyDeletes() || !mutations.IsDeletion()))
+// hasWrites includes its read marks, which take memory as deletes do.
+func (b *budgets) checkMutations(mutations kv.Mutations, hasWrites bool) wire.Failure {
+	return b.checkCapacity(hasWrites && (!b.acceptsOnlyDeletes() || !mutations.IsDeletion()))
 }

@@ -79,7 +79,7 @@ func (l *primaryLeader) isRecordingDeletions() bool {
 // addTombstones returns the mutations of request, followed by the tombstones of its deletions, and by the marks of readKeys and its read ranges.
 func (l *primaryLeader) addTombstones(request *wire.Prepare, readKeys [][]byte) kv.Mutations {
 	mutations := kv.Mutations(request.Mutations).WithTombstones()
-	if !l.site.Allows(version.V5) && l.site.GetMode().GetTimeline() == l.mode.Timeline {
+	if request.HasNoWrites || !l.site.Allows(version.V5) && l.site.GetMode().GetTimeline() == l.mode.Timeline {
 		return mutations
 	}
 	var ranges []kv.Range
@@ -88,7 +88,19 @@ func (l *primaryLeader) addTombstones(request *wire.Prepare, readKeys [][]byte) 
 	}
 	scannedCount, shardCount := max(len(ranges)-int(request.DeletedRangeCount), 0), len(l.site.Shards)
 	mutations = mutations.WithRangeTombstones(ranges[scannedCount:], l.shard, shardCount)
-	return mutations.WithReadMarks(readKeys, ranges[:scannedCount], l.shard, shardCount)
+	return mutations.WithReadMarks(readKeys, ranges[:scannedCount], l.getMinReadMarkLevel(), l.shard, shardCount)
+}
+
+// getMinReadMarkLevel limits the marks to one row while only deletes are accepted, so that reads and conditions need no refusal.
+func (l *primaryLeader) getMinReadMarkLevel() kv.ReadMarkLevel {
+	if l.budgets.isDiskSpaceLow || l.isLimitedByStandbyDisk() {
+		return kv.ShardReadMarkLevel
+	}
+	return kv.KeyReadMarkLevel
+}
+
+func (l *primaryLeader) isLimitedByStandbyDisk() bool {
+	return l.shipper.isStandbyDiskSpaceLow && l.site.IsLimitEnforced()
 }
 
 func newClaim(request *wire.Prepare) locks.Claim {
@@ -176,10 +188,10 @@ func (l *primaryLeader) checkAdmission(t *transaction) wire.Failure {
 		return wire.Failure_FAILURE_WRONG_MODE
 	case l.entry.Len() >= maxUnproposedBytes || l.waiters.count+len(l.awaitingEpoch) >= maxWaiterCount || l.reads.loads.isFull():
 		return wire.Failure_FAILURE_OVERLOADED
-	case l.shipper.isStandbyDiskSpaceLow && l.site.IsLimitEnforced() && len(t.request.Mutations) > 0 && !kv.Mutations(t.request.Mutations).IsDeletion():
+	case l.isLimitedByStandbyDisk() && len(t.request.Mutations) > 0 && !kv.Mutations(t.request.Mutations).IsDeletion():
 		return wire.Failure_FAILURE_LOW_DISK_SPACE
 	}
-	return l.budgets.checkMutations(t.request.Mutations)
+	return l.budgets.checkMutations(t.request.Mutations, len(t.claim.Mutations) > 0)
 }
 
 func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {

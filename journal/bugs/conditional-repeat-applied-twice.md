@@ -21,7 +21,7 @@
 
 **Cost.** From a forced failover until the log is settled, a commit writes about 50 more bytes per key or range that it only reads, and each distinct one leaves a row. The effect on throughput was not measured.
 An apply reads up to five more rows per key. More entries need a review: those whose keys any commit has read, or that share a mark with a range that one has scanned.
-A validated scan across all 4-byte prefixes marks every key of its shards.
+A validated scan across all 4-byte prefixes marks every key of its shards. [Bounds](read-marks-escape-admission.md) came later.
 
 **Not covered.** A read outside the repeat's own transaction, and a failed condition, write nothing. Such a repeat is [blind](blind-repeat-applied-twice.md).
 

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -11,87 +12,139 @@ import (
 // It has the form of a tombstone's key, so it is on the shard of what was read and is swept with the tombstones.
 // A mark is written by an Add, which lets the readers of one key commit concurrently.
 //
-// A range is marked as a superset, so that a key has a fixed number of marks: its hash tag if it lies
-// within one, and otherwise the longest prefix of markedPrefixLengths that all of its keys share.
+// A mark covers a superset of what was read, which can only report a read that did not happen. So a key has a fixed
+// number of marks, a commit writes at most MaxReadMarksPerCommit on a shard, and a shard stores at most readMarkSlotCount.
 type ReadMark [tombstoneKeyBytes]byte
 
-// markedPrefixLengths descends to zero. Each element adds a condition per key to `reconcile apply`, which must stay below MaxMessageBytes.
-var markedPrefixLengths = [...]int{12, 4, 0}
-
-// These offsets of the hashes continue those of a key's tombstone and receipt.
 const (
-	keyMarkOffset = iota + 2
-	tagMarkOffset
-	prefixMarkOffset
+	// MaxReadMarksPerCommit keeps a commit's marks far below the size from which gateways must count a write as large.
+	MaxReadMarksPerCommit = 32
+	readMarkSlotCount     = 1 << 22
 )
 
-func newReadMark(tagHash uint64, content []byte, offset uint64) (mark ReadMark) {
-	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(mark[:0], tombstonePrefix...), tagHash), xxhash.Sum64(content)-offset)
-	return mark
+// ReadMarkLevel is the precision of a mark. A higher level covers more keys.
+type ReadMarkLevel uint8
+
+// The levels cover a key, a hash tag, the keys that share a prefix of markedPrefixLengths, and at last a whole shard.
+// Each adds a condition per key to `reconcile apply`, which must stay below MaxMessageBytes.
+const (
+	KeyReadMarkLevel ReadMarkLevel = iota
+	tagReadMarkLevel
+	longPrefixReadMarkLevel
+	shortPrefixReadMarkLevel
+	ShardReadMarkLevel
+)
+
+var markedPrefixLengths = [...]int{longPrefixReadMarkLevel: 12, shortPrefixReadMarkLevel: 4, ShardReadMarkLevel: 0}
+
+// readScope describes a key or a range that a commit has read.
+type readScope struct {
+	// prefix is shared by all of its keys.
+	prefix []byte
+	// isKey means that prefix is the only key, and hasTag that all keys have the hash tag tag.
+	isKey, hasTag bool
+	tag           []byte
 }
 
-// NewKeyReadMark returns the mark that a read of key writes.
-func NewKeyReadMark(key []byte) ReadMark { return newReadMark(hashTag(key), key, keyMarkOffset) }
+func newKeyScope(key []byte) readScope {
+	tag, prefixLength := findHashTag(key)
+	return readScope{prefix: key, isKey: true, hasTag: prefixLength > 0, tag: tag}
+}
 
-// NewRangeReadMark returns the mark that a read of keys writes on shard.
-func NewRangeReadMark(keys Range, shard ShardID, shardCount int) ReadMark {
+func newRangeScope(keys Range, shard ShardID, shardCount int) (scope readScope) {
 	if owner, hasTag := ShardOfRange(keys, shardCount); hasTag && owner == shard {
-		return newReadMark(hashTag(keys.Start), nil, tagMarkOffset)
+		scope.tag, _ = findHashTag(keys.Start)
+		scope.hasTag = true
 	}
-	var prefix []byte
-	for _, length := range markedPrefixLengths {
-		if length > len(keys.Start) {
-			continue
-		}
-		prefix = keys.Start[:length]
-		if end := PrefixRange(prefix).End; len(end) == 0 || len(keys.End) > 0 && bytes.Compare(keys.End, end) <= 0 {
+	for _, length := range markedPrefixLengths[longPrefixReadMarkLevel:] {
+		scope.prefix = keys.Start[:min(length, len(keys.Start))]
+		if end := PrefixRange(scope.prefix).End; len(end) == 0 || len(keys.End) > 0 && bytes.Compare(keys.End, end) <= 0 {
 			break
 		}
 	}
-	return newReadMark(uint64(shard), prefix, prefixMarkOffset)
+	return scope
+}
+
+// getMark returns the most precise mark on shard, of level or a higher one, that covers scope.
+func (scope readScope) getMark(level ReadMarkLevel, shard ShardID) ReadMark {
+	switch {
+	case level == KeyReadMarkLevel && scope.isKey:
+		return newReadMark(shard, KeyReadMarkLevel, scope.prefix)
+	case level <= tagReadMarkLevel && scope.hasTag:
+		return newReadMark(shard, tagReadMarkLevel, scope.tag)
+	}
+	level = max(level, longPrefixReadMarkLevel)
+	for markedPrefixLengths[level] > len(scope.prefix) {
+		level++
+	}
+	return newReadMark(shard, level, scope.prefix[:markedPrefixLengths[level]])
+}
+
+func newReadMark(shard ShardID, level ReadMarkLevel, content []byte) (mark ReadMark) {
+	slot := (xxhash.Sum64(content) + uint64(level)) % readMarkSlotCount
+	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(mark[:0], tombstonePrefix...), uint64(shard)), slot)
+	return mark
+}
+
+// NewKeyReadMark returns the most precise mark that a read of key writes.
+func NewKeyReadMark(key []byte, shardCount int) ReadMark {
+	return newKeyScope(key).getMark(KeyReadMarkLevel, ShardOfKey(key, shardCount))
+}
+
+// NewRangeReadMark returns the most precise mark that a read of keys writes on shard.
+func NewRangeReadMark(keys Range, shard ShardID, shardCount int) ReadMark {
+	return newRangeScope(keys, shard, shardCount).getMark(KeyReadMarkLevel, shard)
 }
 
 // ListReadMarks returns every mark that a read of key, or of a range with key, can write on the shard of key.
 func ListReadMarks(key []byte, shardCount int) []ReadMark {
-	marks := append(make([]ReadMark, 0, 2+len(markedPrefixLengths)), NewKeyReadMark(key))
-	if _, prefixLength := findHashTag(key); prefixLength > 0 {
-		marks = append(marks, newReadMark(hashTag(key), nil, tagMarkOffset))
+	scope, shard, marks := newKeyScope(key), ShardOfKey(key, shardCount), make([]ReadMark, 0, ShardReadMarkLevel+1)
+	for level := range ShardReadMarkLevel + 1 {
+		marks = append(marks, scope.getMark(level, shard))
 	}
-	shard := ShardOfKey(key, shardCount)
-	for _, length := range markedPrefixLengths {
-		if length <= len(key) {
-			marks = append(marks, newReadMark(uint64(shard), key[:length], prefixMarkOffset))
-		}
-	}
-	return marks
+	return slices.Compact(marks)
 }
 
-// WithReadMarks returns list, which is for shard, followed by the marks of the client keys of readKeys that
-// list does not write, and of the client ranges of readRanges. It does not modify the backing array of list.
-func (list Mutations) WithReadMarks(readKeys [][]byte, readRanges []Range, shard ShardID, shardCount int) Mutations {
+// WithReadMarks returns list, which is for shard, followed by the marks of the client keys of readKeys that list does not write, and of the client
+// ranges of readRanges. They have the lowest level from minLevel on at which MaxReadMarksPerCommit suffice. It does not modify the backing array of list.
+func (list Mutations) WithReadMarks(readKeys [][]byte, readRanges []Range, minLevel ReadMarkLevel, shard ShardID, shardCount int) Mutations {
 	if len(readKeys)+len(readRanges) == 0 {
 		return list
 	}
 	// The version of a written key, or of its tombstone, says the same as its mark.
-	isOmitted := map[ReadMark]bool{}
+	isWritten := map[uint64]bool{}
 	for mutation := range list.All() {
-		isOmitted[NewKeyReadMark(mutation.Key)] = true
+		isWritten[xxhash.Sum64(mutation.Key)] = true
 	}
-	extended, operand := list[:len(list):len(list)], UnboundedOperand(1).Append(nil)
-	addMark := func(mark ReadMark) {
-		if !isOmitted[mark] {
-			extended, isOmitted[mark] = extended.Append(Mutation{Kind: Add, Key: mark[:], Payload: operand}), true
-		}
-	}
+	var scopes []readScope
 	for _, key := range readKeys {
-		if !IsSystemKey(key) {
-			addMark(NewKeyReadMark(key))
+		if !IsSystemKey(key) && !isWritten[xxhash.Sum64(key)] {
+			scopes = append(scopes, newKeyScope(key))
 		}
 	}
 	for _, keys := range readRanges {
 		if !IsSystemKey(keys.Start) {
-			addMark(NewRangeReadMark(keys, shard, shardCount))
+			scopes = append(scopes, newRangeScope(keys, shard, shardCount))
 		}
 	}
+	extended, operand := list[:len(list):len(list)], UnboundedOperand(1).Append(nil)
+	for _, mark := range selectReadMarks(scopes, minLevel, shard) {
+		extended = extended.Append(Mutation{Kind: Add, Key: mark[:], Payload: operand})
+	}
 	return extended
+}
+
+// selectReadMarks returns up to MaxReadMarksPerCommit distinct marks that cover scopes. ShardReadMarkLevel always needs only one.
+func selectReadMarks(scopes []readScope, level ReadMarkLevel, shard ShardID) (marks []ReadMark) {
+	for _, scope := range scopes {
+		mark := scope.getMark(level, shard)
+		if slices.Contains(marks, mark) {
+			continue
+		}
+		if len(marks) == MaxReadMarksPerCommit {
+			return selectReadMarks(scopes, level+1, shard)
+		}
+		marks = append(marks, mark)
+	}
+	return marks
 }

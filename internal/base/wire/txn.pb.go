@@ -1223,7 +1223,9 @@ type Prepare struct {
 	// cannot write. Its reads yield to every intent, whatever its priority and lock_owner.
 	YieldsToWriters bool `protobuf:"varint,560,opt,name=yields_to_writers,json=yieldsToWriters,proto3" json:"yields_to_writers,omitempty"`
 	// From deployment version 5: replaces a lower priority in a conflict of prepares. It is the same on all participants.
-	MinPriority   uint64 `protobuf:"varint,561,opt,name=min_priority,json=minPriority,proto3" json:"min_priority,omitempty"`
+	MinPriority uint64 `protobuf:"varint,561,opt,name=min_priority,json=minPriority,proto3" json:"min_priority,omitempty"`
+	// The transaction writes nothing on any shard. It repeats no lost one and is not admitted as a write, so it leaves no read marks.
+	HasNoWrites   bool `protobuf:"varint,562,opt,name=has_no_writes,json=hasNoWrites,proto3" json:"has_no_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1417,6 +1419,13 @@ func (x *Prepare) GetMinPriority() uint64 {
 		return x.MinPriority
 	}
 	return 0
+}
+
+func (x *Prepare) GetHasNoWrites() bool {
+	if x != nil {
+		return x.HasNoWrites
+	}
+	return false
 }
 
 // Query asks for a transaction's replicated state. A shard without a record
@@ -2222,7 +2231,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xad\x06\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xd2\x06\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2251,7 +2260,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\fcontinuation\x185 \x01(\x06R\fcontinuation\x12/\n" +
 	"\x13deleted_range_count\x18\x9c\x04 \x01(\rR\x11deletedRangeCount\x12+\n" +
 	"\x11yields_to_writers\x18\xb0\x04 \x01(\bR\x0fyieldsToWriters\x12\"\n" +
-	"\fmin_priority\x18\xb1\x04 \x01(\x04R\vminPriority\"\x8b\x01\n" +
+	"\fmin_priority\x18\xb1\x04 \x01(\x04R\vminPriority\x12#\n" +
+	"\rhas_no_writes\x18\xb2\x04 \x01(\bR\vhasNoWrites\"\x8b\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +

@@ -347,6 +347,7 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.DeletedRangeCount = m.DeletedRangeCount
 	r.YieldsToWriters = m.YieldsToWriters
 	r.MinPriority = m.MinPriority
+	r.HasNoWrites = m.HasNoWrites
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1544,6 +1545,18 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNoWrites {
+		i--
+		if m.HasNoWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MinPriority != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinPriority))
@@ -2814,6 +2827,9 @@ func (m *Prepare) SizeVT() (n int) {
 	}
 	if m.MinPriority != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinPriority))
+	}
+	if m.HasNoWrites {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5801,6 +5817,26 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 562:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9834,6 +9870,26 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 562:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNoWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

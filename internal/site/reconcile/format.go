@@ -24,7 +24,7 @@
 //   - A merge neither replaces a mark nor undoes a purge.
 //   - From a fork until none of its entries can be pending, deletions of keys and of ranges leave tombstones.
 //     Without them, an absent key counts as deleted since the fork. For as long, the reads and
-//     conditions of commits leave marks. Without those, every key counts as read since the fork.
+//     conditions of commits with writes leave marks. Without those, every key counts as read since the fork.
 //   - This package's own transactions never become entries. If a failover loses
 //     an apply, it loses the mark with it, and the original entry is pending again.
 //     A dismissal succeeds only once the standby has it. One that is lost earlier is merged.

@@ -63,7 +63,7 @@ func (log Log) checkUnread(entry *pb.LostTransaction, states []keyState, marks r
 		}
 		for _, mark := range kv.ListReadMarks(mutation.Key, log.ShardCount) {
 			if marks.versions[mark] > entry.ForkTimestamp {
-				return newReviewError("a commit since the fork has read key %q or a range near it, so its client may have repeated the transaction", mutation.Key)
+				return newReviewError("a commit since the fork has read key %q or one that shares its mark, so its client may have repeated the transaction", mutation.Key)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ func (s *memorySite) readAsClient(key string, keys ...kv.Range) {
 				ranges = append(ranges, candidate)
 			}
 		}
-		for mutation := range kv.Mutations(nil).WithReadMarks(readKeys, ranges, shard, memoryShardCount).All() {
+		for mutation := range kv.Mutations(nil).WithReadMarks(readKeys, ranges, kv.KeyReadMarkLevel, shard, memoryShardCount).All() {
 			require.Equal(s.t, shard, kv.ShardOfKey(mutation.Key, memoryShardCount))
 			require.True(s.t, kv.TombstoneRange().Contains(mutation.Key), "the sweep misses the mark %q", mutation.Key)
 			s.setRow(string(mutation.Key), "1", s.version)

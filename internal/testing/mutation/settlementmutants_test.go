@@ -21,8 +21,33 @@ var settlementMutants = []mutant{
 	},
 	{
 		name: "P8 settlement: a read leaves no mark", test: "TestReadsLeaveMarksWhileDeletionsAreRecorded",
-		original:    `return mutations.WithReadMarks(readKeys, ranges[:scannedCount], l.shard, shardCount)`,
+		original:    `return mutations.WithReadMarks(readKeys, ranges[:scannedCount], l.getMinReadMarkLevel(), l.shard, shardCount)`,
 		replacement: `return mutations`,
+	},
+	{
+		name: "S4 read marks: a commit has any number", test: "TestReadMarksAreBoundedAndCoverEveryRead",
+		original:    `if len(marks) == MaxReadMarksPerCommit {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "S4 read marks: full deltas accept them", test: "TestFullDeltasRefuseReadMarks",
+		original:    `len(t.claim.Mutations) > 0)`,
+		replacement: `len(t.request.Mutations) > 0)`,
+	},
+	{
+		name: "S4 read marks: they take new rows at low disk space", test: "TestReadsMarkOnlyTheShardAtLowDiskSpace",
+		original:    `return kv.ShardReadMarkLevel`,
+		replacement: `return kv.KeyReadMarkLevel`,
+	},
+	{
+		name: "S5 read marks: a commit without writes leaves them", test: "TestCommitWithoutWritesLeavesNoMark",
+		original:    `if request.HasNoWrites || `,
+		replacement: `if `,
+	},
+	{
+		name: "P8 read marks: a shard without writes omits them", test: "TestPreparesSayWhetherAnyShardWrites",
+		original:    `uint64(call.timestamp), hasNoWrites`,
+		replacement: `uint64(call.timestamp), hasNoWrites || len(prepare.Mutations) == 0`,
 	},
 	{
 		name: "P8 settlement: apply --all ignores read marks", test: "TestEntryWhoseKeyWasReadNeedsItsID",

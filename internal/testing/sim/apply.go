@@ -200,12 +200,12 @@ func (s *simulation) findChangedKeys(final finalState) map[string]bool {
 	return isChanged
 }
 
-// findReadKeys returns the keys of the entries of final on which a commit on its timeline has depended. isMarked also has those that only share a range's mark.
+// findReadKeys returns the keys of the entries of final on which a commit with writes on its timeline has depended. isMarked also has those that only share a range's mark.
 func (s *simulation) findReadKeys(final finalState) (isRead, isMarked map[string]bool) {
 	isRead, isMarked = map[string]bool{}, map[string]bool{}
 	var ranges []kv.Range
 	for _, t := range s.history.transactionOrder {
-		if t.timeline != final.timeline || t.commitTimestamp == 0 {
+		if t.timeline != final.timeline || t.commitTimestamp == 0 || len(t.request.Mutations)+len(t.deletedRanges) == 0 {
 			continue
 		}
 		for _, key := range listReadKeys(t.request) {
