@@ -13,6 +13,7 @@ A copy from before deployment version 5 falls under the rule as soon as the stan
 
 **Errors on the way.** The control leader counted its own process as checked before the continuation, so it shipped during the wait, and the standby served a lost `min_timestamp`. It now waits like the other nodes.
 A first version also fenced a restored primary for its own next claim, as in `node recover`. Only the adoption of a claim fences now.
+The override was refused if only some shards were restored, although the standby had checked them, so the site never served again. New seeds of `TestRevertedDisks` showed that in 11 of 400 runs.
 
 **Rejected.** A recovery's new timeline would have reused `node recover`'s steps, but its fork would replace the history check. A claim in the same term can rank below a pending proposal of the originals, which would keep the standby's leases.
 The standby's time since its last grant could shorten the wait. It counts every new record as a grant, and the copies' own requests too, so that was not built.
@@ -22,7 +23,7 @@ It needs `standby suspend --allow-unreported-loss` if the standby is restored to
 A relayed vote no longer suffices. Directories that `cp` has moved count as restored, and so does a reverted majority that the observers have noticed. No node can tell those from copies.
 
 **Changed tests.** Four scenarios that restore both sites now follow the advice of `status`, in `lib/disk_snapshots.sh`, and two that suspend a restored primary behind a cut link pass the flag. The simulator's operator passes the override where `sim/lostvotes.go` finds that the manual requires it.
-Without that, 8 of the 24 seeds of `TestRevertedDisks` stay stopped. `TestOnlyADiscontinuityStartsATimeline` waits for the lease.
+400 seeds of `TestRevertedDisks`, which needed no operator before, pass it 101 times. `TestOnlyADiscontinuityStartsATimeline` waits for the lease.
 At version 5, `TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension` requires that the relayed vote is not enough.
 
 **Not covered.** A single site has no arbiter, so its copy serves as before. The arbiter's model has no copies.

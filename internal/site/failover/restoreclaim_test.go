@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -115,4 +116,18 @@ func TestRestoredStandbyIsPromotedOnlyAbovePrimaryThatHasLostHistory(t *testing.
 	standby.state.Remote.Fence.LastCommitTimestamp = uint64(observation.Shards.ResolvedTimestamp) + 1
 	_, err = promote(true)
 	require.ErrorContains(t, err, "restored disks")
+}
+
+func TestOverrideAcceptsPartlyRestoredShardsOnlyAfterTheStandbysCheck(t *testing.T) {
+	primary, _ := newSitesWithInstances(t)
+	primary.state.Shards = append(primary.state.Shards, primary.state.Shards[0])
+	observation := primary.observe()
+	observation.Shards.RestoredCount, observation.Nodes.RestoredProcessIDs, observation.Nodes.HasRestoredControlGroup = 1, []uint64{5}, true
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true}
+	_, _, err := Start(primary.state, request, observation)
+	require.NotContains(t, fmt.Sprint(err), "on copied or restored disks")
+
+	observation.LinkSilence = time.Hour
+	_, _, err = Start(primary.state, request, observation)
+	require.ErrorContains(t, err, "on copied or restored disks")
 }

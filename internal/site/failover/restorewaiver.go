@@ -104,7 +104,7 @@ func (t *transition) requireWholeRestore() error {
 	switch comparison := t.Shards.Restore; {
 	case comparison.HasMismatch:
 		return newWaiverError(restoreMismatchCause, "restore copies that were taken while all nodes were stopped, promote any standby, or restore a backup")
-	case t.isPartlyRestored():
+	case t.isPartlyRestored() && !t.hasCommonHistory():
 		alternative := "start the standby, which checks them"
 		if t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
 			alternative = "restore a backup"

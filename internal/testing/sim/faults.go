@@ -148,6 +148,7 @@ func (s *simulation) healFaults() {
 		undo()
 	}
 	s.faults.healTime = s.now
+	s.watchRestoredPrimaries()
 }
 
 // scheduleUndo ends a fault after a random time, or when all faults are healed.

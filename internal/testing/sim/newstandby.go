@@ -9,6 +9,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
+// restoreWatchSeconds exceeds the time from the last fault to the advice for a restored primary.
+const restoreWatchSeconds = 15
+
 // findRecordedRemoteInstance returns the instance that the record of state names beside the site's own, or zero.
 func findRecordedRemoteInstance(state *wire.SiteState) uint64 {
 	switch record := state.GetArbiterRecord(); state.GetInstanceId() {
@@ -42,7 +45,7 @@ func hasUnrecordedStandby(state *wire.SiteState) bool {
 func (s *simulation) maybeAdmitNewStandby(state *wire.SiteState) {
 	monitor, site := &s.monitor.arbitration, state.Site
 	lacksVote := func(state *wire.SiteState) bool {
-		return hasUnrecordedStandby(state) || state.HasCopiedVote && state.Mode.Role == wire.Role_ROLE_PRIMARY
+		return hasUnrecordedStandby(state) || state.Mode.Role == wire.Role_ROLE_PRIMARY && (state.HasCopiedVote || s.isRestoreOverrideAdvised(site))
 	}
 	if monitor.isAdmissionBlocked || !lacksVote(state) {
 		return
@@ -64,20 +67,38 @@ func (s *simulation) maybeAdmitNewStandby(state *wire.SiteState) {
 	})
 }
 
+// watchRestoredPrimaries covers a restored primary that awaits the override without publishing a new state.
+func (s *simulation) watchRestoredPrimaries() {
+	for _, site := range []string{east, west} {
+		if s.hasLostMostControlDisks(site) {
+			s.startProcess(func(p *process) {
+				for range restoreWatchSeconds {
+					p.sleep(time.Second)
+					s.maybeAdmitNewStandby(s.monitor.siteStates[site])
+				}
+			})
+		}
+	}
+}
+
+func (s *simulation) isAdvised(site string, advises func(*pb.SiteStatus) bool) bool {
+	return slices.ContainsFunc(s.listMachines(site), func(m *machine) bool { return m.instance != nil && advises(m.instance.node.Agent.GetStatus()) })
+}
+
+func (s *simulation) isRestoreOverrideAdvised(site string) bool {
+	return s.hasLostMostControlDisks(site) && s.isAdvised(site, func(status *pb.SiteStatus) bool {
+		return strings.Contains(status.FenceReason, wire.FormatOverrideCommand("standby suspend"))
+	})
+}
+
 // maybeOverrideLostVote reports whether it has requested a suspension of the primary with state.
 func (s *simulation) maybeOverrideLostVote(state *wire.SiteState) bool {
 	site := state.Site
-	isAdvised := func(advises func(*pb.SiteStatus) bool) bool {
-		return slices.ContainsFunc(s.listMachines(site), func(m *machine) bool { return m.instance != nil && advises(m.instance.node.Agent.GetStatus()) })
-	}
-	namesOverride := func(status *pb.SiteStatus) bool {
-		return strings.Contains(status.FenceReason, wire.FormatOverrideCommand("standby suspend"))
-	}
 	switch {
-	case state.HasCopiedVote && s.faults.healTime != 0 && s.needsOverrideForRestoredPrimary(state) && isAdvised(namesOverride):
+	case s.faults.healTime != 0 && s.needsOverrideForRestoredPrimary(state) && s.isRestoreOverrideAdvised(site):
 		// Every arbiter answers.
 		s.counts["override for a restored primary"]++
-	case !hasUnrecordedStandby(state) || !isAdvised(func(status *pb.SiteStatus) bool { return status.GetStandby().GetLacksVote() }):
+	case !hasUnrecordedStandby(state) || !s.isAdvised(site, func(status *pb.SiteStatus) bool { return status.GetStandby().GetLacksVote() }):
 		return false
 	case !s.hasLostMostControlDisks(getOtherSite(site)):
 		s.fail("needless override", "site %s gives its standby no vote, although most of its control nodes have their disks", site)

@@ -66,7 +66,8 @@ func startMachines(machines ...*machine) {
 	}
 }
 
-// Any disks but one of each group are reverted, while that one is absent. All promises hold, without an operator.
+// Any disks but one of each group are reverted, while that one is absent. All promises hold.
+// An operator acts only where the manual requires the override for a restored control majority.
 func TestRevertedDisks(t *testing.T) {
 	options := Options{standbyShapes: []siteShape{{1, 1}, {2, 1}, {3, 3}}}
 	runSeeds(t, options, (*simulation).revertDisksAmidFaults, 24, "noticed revert")
