@@ -50,7 +50,7 @@ func (s *server) serveGRPC() {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if s.credentials != nil {
-		options = append(options, grpc.Creds(grpccodec.NewTLSCredentials(s.credentials.ClientServerConfig())))
+		options = append(options, grpc.Creds(grpccodec.NewTLSCredentials(s.servedCertificates.newTLSConfig())))
 	}
 	grpcServer := newRegistrar(grpc.NewServer(options...), s)
 	s.addCleanup(grpcServer.Stop)

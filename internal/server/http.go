@@ -35,7 +35,7 @@ func (s *server) serveHTTP() {
 		if s.credentials == nil {
 			return httpServer.Serve(s.httpListener)
 		}
-		httpServer.TLSConfig = s.credentials.ClientServerConfig()
+		httpServer.TLSConfig = s.servedCertificates.newTLSConfig()
 		return httpServer.ServeTLS(s.httpListener, "", "")
 	})
 }

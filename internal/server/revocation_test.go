@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"strings"
@@ -159,4 +160,27 @@ func TestRetirementClosesConnectionsAndKeepsRenewedClients(t *testing.T) {
 	_, err = leaked.GetStatus(ctx, &pb.GetStatusRequest{})
 	require.Error(t, err)
 	require.Equal(t, codes.Unavailable, status.Code(waitForStreamEnd(stream)))
+}
+
+func TestConnectionsEndWithTheNodesCertificate(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleNode(t, localcluster.Options{UseTLS: true})
+	authority, err := security.LoadAuthority(cluster.Config())
+	requireSuccess(t, err)
+	writer := connect(t, cluster, createToken(t, cluster, security.RoleWrite))
+	stream, upload := openBatch(t, writer), startUpload(t, writer, "PUT /v1/keys/http", 1)
+	_, err = upload.Write([]byte("v"))
+	requireSuccess(t, err)
+
+	requireSuccess(t, authority.Rotate())
+	requireSuccess(t, authority.RenewAll(cluster.Config().Nodes, time.Hour))
+	time.Sleep(revocationDelay)
+	requireSuccess(t, stream.Send(&pb.BatchRequest{Requests: []*pb.Request{{GetTopology: &pb.GetTopologyRequest{}}}}))
+	_, err = stream.Recv()
+	require.NoError(t, err, "the replaced certificate is still valid")
+
+	requireSuccess(t, authority.RetirePrevious())
+	require.Equal(t, codes.Unavailable, status.Code(waitForStreamEnd(stream)))
+	_, err = io.ReadAll(upload)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }

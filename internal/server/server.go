@@ -67,9 +67,10 @@ type server struct {
 	budgets    budgets
 	assignment actor.Assignment
 	logger     *slog.Logger
-	// credentials and sessions are nil without TLS.
-	credentials *security.Credentials
-	sessions    *sessionTable
+	// These are nil without TLS.
+	credentials        *security.Credentials
+	sessions           *sessionTable
+	servedCertificates *servedCertificateTable
 
 	peerListener, clientListener, httpListener net.Listener
 	connectionLimits                           connectionLimits
@@ -173,6 +174,8 @@ func (s *server) start(options Options) (err error) {
 	if s.credentials != nil {
 		s.sessions = newSessionTable(s.credentials, s.budgets.requestBytes)
 		go runPeriodically(s.runtime.Context(), timing.TokenRevalidationInterval, s.sessions.checkSessions)
+		s.servedCertificates = &servedCertificateTable{credentials: s.credentials}
+		go runPeriodically(s.runtime.Context(), timing.TokenRevalidationInterval, s.servedCertificates.closeStaleConnections)
 	}
 	s.serveGRPC()
 	s.serveHTTP()

@@ -1,12 +1,16 @@
-# Clients' connections outlived the node's own certificate
+# Clients' connections outlived the node's certificate
 
-**Found by** an independent tester (a model), on clients and access.
+**Found by** an independent tester (a model), on clients.
 
-**Symptom.** In a deployment of one node, open HTTP and gRPC connections still committed 3 s after that node's certificate had expired. The manual said that a certificate's connections are closed within a second.
+**How it showed.** An HTTP client and the Python client still committed 3 s after the only node's certificate had expired. The manual promises that its connections close within a second.
 
-**Cause.** A node watches the certificates that others have presented to it, and clients check the node's only in the handshake.
+**Cause.** A node revalidated only its clients' credentials, and clients verify a node only in the handshake.
 
-**Fix.** Only the manual changed: it now says who closes a connection. A node that closed its own would protect nobody, because a holder of a stolen key would not, and it would end connections that are still authenticated.
-With several nodes, the peers disconnect that node, so it serves nothing.
+**Fix.** A node records the certificate that it presents on each gRPC and HTTP connection, and closes the connection once that has expired or lost its authority.
+A certificate that was copied before its authority closes nothing, because it has not been valid yet.
 
-**Tests.** None is new.
+**Failed attempt.** Narrowing the manual to the certificates that others present was no fix, and is undone.
+
+**Cost.** `cert retire-ca`, and the expiry of a replaced certificate, make the clients with older connections reconnect, also those with tokens. Their calls in flight end as after any lost connection.
+
+**Test.** `TestConnectionsEndWithTheNodesCertificate`.

@@ -54,7 +54,7 @@ func loadCredentials(cfg *config.Config, keyPairPath string, node kv.NodeID) (*C
 		return nil, fmt.Errorf("load the certificate of node %d: %w", node, err)
 	}
 	// A replacement is not verified in this way, because it may be copied before its authority.
-	if err := c.verifyOwnCertificate(); err != nil {
+	if err := c.VerifyServerCertificate(c.keyPair.get()); err != nil {
 		return nil, fmt.Errorf("%s is not valid under %s: %w", keyPairPath, directory.CABundlePath(), err)
 	}
 	if c.tokens, err = watchFile(directory.TokensPath(), readTokenIdentities); err != nil {
@@ -75,8 +75,9 @@ func (c *Credentials) readNodeKeyPair(path string, node kv.NodeID) (*tls.Certifi
 	return pair, err
 }
 
-func (c *Credentials) verifyOwnCertificate() error {
-	chain, err := x509.ParseCertificates(slices.Concat(c.keyPair.get().Certificate...))
+// VerifyServerCertificate checks keyPair against the current time and CA bundle.
+func (c *Credentials) VerifyServerCertificate(keyPair *tls.Certificate) error {
+	chain, err := x509.ParseCertificates(slices.Concat(keyPair.Certificate...))
 	if err == nil {
 		_, err = c.verifyChain(chain, x509.ExtKeyUsageServerAuth)
 	}
