@@ -90,19 +90,25 @@ func isMajority(voters []uint64, isCounted func(voter uint64) bool) bool {
 }
 
 func (m *memberSet) hasLiveQuorum() bool {
-	if len(m.site.Liveness.Dead) == 0 && len(m.replacedVoters) == 0 {
+	if len(m.site.Liveness.Dead) == 0 && len(m.replacedVoters) == 0 && len(m.applied.Learners) == 0 {
 		return len(m.applied.Voters) > 0
 	}
 	return isMajority(m.applied.Voters, func(voter uint64) bool {
 		// A late request may be from the voter's predecessor, so a voter that answers still counts.
-		return !m.site.IsOnDeadNode(voter) && (!slices.Contains(m.replacedVoters, voter) || !m.followers.isSilent(voter))
+		return !m.site.IsOnDeadNode(voter) && (!m.hasSuccessor(voter) || !m.followers.isSilent(voter))
 	})
+}
+
+// hasSuccessor reports whether the node of another voter has a learner, or has asked to join.
+func (m *memberSet) hasSuccessor(voter uint64) bool {
+	isOnSameNode := func(id uint64) bool { return kv.NodeOfReplica(id) == kv.NodeOfReplica(voter) }
+	return voter != m.self && (slices.Contains(m.replacedVoters, voter) || slices.ContainsFunc(m.applied.Learners, isOnSameNode))
 }
 
 // recordJoinRequest is called on a leader for a replica that is no member. A node has only one replica of a group.
 func (m *memberSet) recordJoinRequest(replicaID uint64) {
 	m.replacedVoters = slices.DeleteFunc(slices.Clone(m.applied.Voters), func(voter uint64) bool {
-		return voter == m.self || kv.NodeOfReplica(voter) != kv.NodeOfReplica(replicaID) && !slices.Contains(m.replacedVoters, voter)
+		return kv.NodeOfReplica(voter) != kv.NodeOfReplica(replicaID) && !slices.Contains(m.replacedVoters, voter)
 	})
 }
 

@@ -122,3 +122,13 @@ func TestSilentVoterOfNodeThatAsksToJoinLeavesTheQuorum(t *testing.T) {
 	m.synchronizeFollowers(0, replica3)
 	requireEqual(t, "quorum after a voter has answered", m.hasLiveQuorum(), true)
 }
+
+func TestSilentVoterOfNodeWithLearnerLeavesTheQuorum(t *testing.T) {
+	m := newLeadingMemberSet(1, 2, 3)
+	m.applied.Learners, m.site.Liveness.Dead = []uint64{kv.NewReplicaID(3, 2)}, []uint32{2}
+	requireEqual(t, "quorum while the voter answers", m.hasLiveQuorum(), true)
+	for range maxUnansweredHeartbeats {
+		m.followers.recordHeartbeat(0, nil)
+	}
+	requireEqual(t, "quorum once it is silent", m.hasLiveQuorum(), false)
+}
