@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -80,8 +81,17 @@ func (scope readScope) getMark(level ReadMarkLevel, shard ShardID) ReadMark {
 	return newReadMark(shard, level, scope.prefix[:markedPrefixLengths[level]])
 }
 
-func newReadMark(shard ShardID, level ReadMarkLevel, content []byte) (mark ReadMark) {
-	slot := (xxhash.Sum64(content) + uint64(level)) % readMarkSlotCount
+func newReadMark(shard ShardID, level ReadMarkLevel, content []byte) ReadMark {
+	return encodeReadMark(shard, (xxhash.Sum64(content)+uint64(level))%readMarkSlotCount)
+}
+
+// NewHistoryReadMark returns the mark that covers all keys, but only for the lost transactions of one fork and kind of exporter. Only `reconcile apply` writes it.
+func NewHistoryReadMark(fork Timestamp, isOnlyFromStandby bool) ReadMark {
+	content := strconv.AppendBool(binary.BigEndian.AppendUint64(nil, uint64(fork)), isOnlyFromStandby)
+	return encodeReadMark(0, xxhash.Sum64(content)|readMarkSlotCount)
+}
+
+func encodeReadMark(shard ShardID, slot uint64) (mark ReadMark) {
 	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(mark[:0], tombstonePrefix...), uint64(shard)), slot)
 	return mark
 }

@@ -18,6 +18,14 @@ type readMarks struct {
 	versions map[kv.ReadMark]uint64
 }
 
+func (marks *readMarks) addMarks(added ...kv.ReadMark) {
+	for _, mark := range added {
+		if _, isListed := marks.versions[mark]; !isListed {
+			marks.keys, marks.versions[mark] = append(marks.keys, mark[:]), 0
+		}
+	}
+}
+
 func needsReadMarks(entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) bool {
 	return requiresUnaffected(request) && !mayOverwrite(entry, request)
 }
@@ -37,12 +45,9 @@ func (log Log) fetchReadMarks(ctx context.Context, request *pb.SettleLostTransac
 		if !needsReadMarks(entry, request) {
 			continue
 		}
+		marks.addMarks(getHistoryMark(entry))
 		for _, mutation := range entry.Mutations {
-			for _, mark := range kv.ListReadMarks(mutation.Key, log.ShardCount) {
-				if _, isListed := marks.versions[mark]; !isListed {
-					marks.keys, marks.versions[mark] = append(marks.keys, mark[:]), 0
-				}
-			}
+			marks.addMarks(kv.ListReadMarks(mutation.Key, log.ShardCount)...)
 		}
 	}
 	return marks, log.readRows(ctx, nil, marks.keys, func(index int, value *pb.Value) error {
@@ -60,6 +65,9 @@ func (log Log) checkUnread(entry *pb.LostTransaction, states []keyState, marks r
 	for index, mutation := range entry.Mutations {
 		if !states[index].hasReadMarks {
 			return newReviewError("the record of reads and deleted ranges does not reach back to the fork, as when that or a later timeline precedes deployment version 5")
+		}
+		if marks.versions[getHistoryMark(entry)] > entry.ForkTimestamp {
+			return newReviewError("an applied entry that was lost later had conditions or reads on unknown keys, so it may have repeated the transaction")
 		}
 		for _, mark := range kv.ListReadMarks(mutation.Key, log.ShardCount) {
 			if marks.versions[mark] > entry.ForkTimestamp {

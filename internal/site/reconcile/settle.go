@@ -157,6 +157,9 @@ func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, 
 	}
 	planApply(commit, entry, states, request, isContended)
 	marks.requireUnchanged(commit)
+	if err := log.addHistoryMarks(ctx, commit, entry); err != nil {
+		return err
+	}
 	if !mayOverwrite(entry, request) {
 		log.requireNoNewRangeTombstones(commit, entry, states)
 	}

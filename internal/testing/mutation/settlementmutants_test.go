@@ -50,6 +50,11 @@ var settlementMutants = []mutant{
 		replacement: `uint64(call.timestamp), hasNoWrites || len(prepare.Mutations) == 0`,
 	},
 	{
+		name: "P8 read marks: a lost repeat loses them", test: "TestAppliedEntryWithUnknownReadsMayRepeatEarlierFailover",
+		original:    `if marks.versions[getHistoryMark(entry)] > entry.ForkTimestamp {`,
+		replacement: `if false {`,
+	},
+	{
 		name: "P8 settlement: apply --all ignores read marks", test: "TestEntryWhoseKeyWasReadNeedsItsID",
 		original:    `if marks.versions[mark] > entry.ForkTimestamp {`,
 		replacement: `if marks.versions[mark] > entry.ForkTimestamp && false {`,
