@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A promotion beside a restored primary sometimes asked for the override after its claim](promotion-judges-its-own-claim.md)
 - [One restarted node took a leadership back, and kept an outage log from starting](unchecked-leader-blocks-outage-log.md)
 - [A restored primary served beside the machines that it was copied from](restored-primary-serves-beside-originals.md)
 - [Two restored disks of a five-node standby stopped the primary](restored-standby-minority-stops-primary.md)

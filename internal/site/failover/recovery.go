@@ -141,7 +141,7 @@ func (t *transition) requireRevocableLeases(allowsUnreportedLoss bool) error {
 	lacksWitness := !hasWitnessVote && t.LeadershipTime >= timing.ControlWarmUpTime
 	mayLackLease := t.getReplacedRecord().IsLeaseWaived() && len(t.state.Remote.GetFence().GetSplitShards()) == 0
 	// The originals of restored disks may have lifted the limit with a vote that the operator has relayed.
-	mayLackLease = mayLackLease || t.state.Remote.GetHasCopiedVote() && !t.getRecord().HasEnrolledWitness() && !t.isLimitConfirmed()
+	mayLackLease = mayLackLease || t.state.Remote.GetHasCopiedVote() && !t.getRecord().HasEnrolledWitness() && !t.isLimitConfirmedIn(t.getReplacedRecord())
 	if t.mayRemoteHaveSecondMajority() && (lacksWitness || mayLackLease) && !allowsUnreportedLoss {
 		return OverrideError{error: fmt.Errorf("site %q cannot take over, because nodes that the other site has given up or restored may still serve, "+
 			"and no witness ends their leases; %s", t.state.Site, wire.OverrideAdvice)}

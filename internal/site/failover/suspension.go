@@ -101,8 +101,9 @@ func (t *transition) recordSuspension(request *pb.ProcedureRequest) (*pb.Procedu
 }
 
 // isLimitConfirmed reports whether the primary that this standby's record names keeps its limit, even if another instance is attached now.
-func (t *transition) isLimitConfirmed() bool {
-	record := t.getRecord()
+func (t *transition) isLimitConfirmed() bool { return t.isLimitConfirmedIn(t.getRecord()) }
+
+func (t *transition) isLimitConfirmedIn(record *wire.ArbiterRecord) bool {
 	return record.GetStandbyInstanceId() == t.state.InstanceId && !record.GetIsLimitLifted() &&
 		t.state.Arbitration.GetConfirmedNoticeId() == t.state.Suspension.GetNoticeId() && !t.lacksLeadershipNotice()
 }
