@@ -5,6 +5,8 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 
 - [A promotion beside a restored primary sometimes asked for the override after its claim](promotion-judges-its-own-claim.md)
 - [One restarted node took a leadership back, and kept an outage log from starting](unchecked-leader-blocks-outage-log.md)
+- [Copies of a control majority that shared no shard served beside their originals](control-copies-serve-beside-originals.md)
+- [An empty disk counted as the needed node of a restored standby](empty-disk-proves-succession.md)
 - [A restored primary served beside the machines that it was copied from](restored-primary-serves-beside-originals.md)
 - [Two restored disks of a five-node standby stopped the primary](restored-standby-minority-stops-primary.md)
 - [A restore of both sites left both down if the primary's copy was the older one](older-primary-copy-stops-both-sites.md)

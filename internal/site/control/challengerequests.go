@@ -23,7 +23,7 @@ func (m *shardMonitor) answerChallengeRequests() (answered []uint64) {
 	}
 	if needsChallenge {
 		m.renewHistoryChallenge()
-		m.isChallengeRequested = m.shards.RestoredCount == 0
+		m.isChallengeRequested = m.shards.Restored.IsEmpty()
 	}
 	return answered
 }
@@ -32,7 +32,7 @@ func (m *shardMonitor) answerChallengeRequests() (answered []uint64) {
 // in the same moment. If the processes waited for that too, their marked votes would request one challenge after another.
 func (m *shardMonitor) hasCheckedProcesses() bool {
 	checks := &m.shards.Histories
-	hasOnlyPendingChecks := checks.LostCount == 0 && len(checks.DivergedShards) == 0 && m.shards.RestoredCount == 0
+	hasOnlyPendingChecks := checks.LostCount == 0 && len(checks.DivergedShards) == 0 && m.shards.Restored.IsEmpty()
 	return m.hasCommonHistory() || m.isChallengeRequested && hasOnlyPendingChecks
 }
 

@@ -52,7 +52,7 @@ func (n *nodeView) needsNewInstance(state *wire.SiteState) bool {
 // hasCopiedVote returns the value for state.HasCopiedVote.
 func (n *nodeView) hasCopiedVote(state *wire.SiteState) bool {
 	isPending := state.Fence != nil || isStandby(state) && !arbiter.AreSitesArbiters(state) ||
-		!isStandby(state) && n.restore.CountRestoredShards(state) > 0 && !failover.IsRestoreWaived(state.WaivedProcessIds, n.restore.ListRestoredProcessIDs())
+		!isStandby(state) && !n.restore.FindRestoredGroups(state).IsEmpty() && !failover.IsRestoreWaived(state.WaivedProcessIds, n.restore.ListRestoredProcessIDs())
 	return n.hasRestoredGroup(state) || state.HasCopiedVote && isPending
 }
 

@@ -161,7 +161,7 @@ func (l *leader) flush() {
 		if !l.isProposingState {
 			l.proposeState(failover.Advance(l.state, l.observe()))
 			// Advance has had its chance to fence the site for an epoch that the standby has and the sequencer has not issued.
-			if l.monitor.shards.RestoredCount > 0 && l.state.Mode.Role.IsPrimary() && l.monitor.hasCommonHistory() {
+			if !l.monitor.shards.Restored.IsEmpty() && l.state.Mode.Role.IsPrimary() && l.monitor.hasCommonHistory() {
 				l.skipRestoredEpochs()
 			}
 		}

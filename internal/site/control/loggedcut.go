@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
 // A standby's cut, reads and checkpoints follow shardMonitor.logged, in which the holder of a shard's
@@ -92,7 +93,7 @@ func (m *shardMonitor) aggregateLoggedShards() {
 		}
 		m.loggedTable[log.Shard] = entry
 	}
-	m.logged = m.loggedTable.aggregate(m.state, m.detector, 0, m.env.Now())
+	m.logged = m.loggedTable.aggregate(m.state, m.detector, failover.RestoredGroups{}, m.env.Now())
 }
 
 // awaitsReturnedReplica reports whether the cut must wait for a replica that reads its outage log. One that is close could never

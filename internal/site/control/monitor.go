@@ -39,7 +39,7 @@ type shardMonitor struct {
 
 func (m *shardMonitor) aggregateShards() {
 	m.forgetSupersededReports()
-	m.shards = m.table.aggregate(m.state, m.detector, m.restore.CountRestoredShards(m.state), m.env.Now())
+	m.shards = m.table.aggregate(m.state, m.detector, m.restore.FindRestoredGroups(m.state), m.env.Now())
 	m.maybeResetStreamPositions()
 	m.aggregateLoggedShards()
 	m.matcher.matchVectors(m.loggedTable)

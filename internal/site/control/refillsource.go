@@ -13,7 +13,7 @@ import (
 // It is positive if a shard has no leader in the current Mode, or is on unchecked restored disks.
 func (l *leader) countUnreadyRefillSources() uint32 {
 	shards := &l.monitor.shards
-	return uint32(max(shards.PendingCount, len(shards.Leaderless), shards.RestoredCount))
+	return uint32(max(shards.PendingCount, len(shards.Leaderless), shards.Restored.ShardCount))
 }
 
 // canPrimaryRefill reports whether a standby's current cross-site heartbeat is from a primary that can refill every shard.

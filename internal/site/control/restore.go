@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/detector"
@@ -36,6 +38,10 @@ func (a *Agent) updateRestoreCheck() {
 // isCheckedByOtherSite reports whether the other site has accepted the history of all shards, or an operator has waived that.
 func (a *Agent) isCheckedByOtherSite() bool {
 	if isStandby(a.state) {
+		// A disk that is trusted before the new instance would grant leases, and count as a needed node, for the originals' instance.
+		if a.hasRestoredGroup(a.state) && !slices.Contains(a.state.InstanceProcessIds, a.settings.ProcessId) {
+			return false
+		}
 		// At a fork, a former primary's shard claims every commit up to it. Only a batch above the fork confirms that.
 		return a.hasRegainedCut() && a.progress.Watermark > a.state.Mode.ForkTimestamp
 	}

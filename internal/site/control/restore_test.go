@@ -107,7 +107,7 @@ func TestRestoredStandbyIsUncheckedUntilItHasReachedPrimaryWatermark(t *testing.
 	s := newSite(t, config.Standby, 3)
 	s.restartRestored(s.nodes...)
 	s.report(0, 0, nil)
-	if count := s.getLeader().agent.leader.observe().Shards.RestoredCount; count != testShardCount {
+	if count := s.getLeader().agent.leader.observe().Shards.Restored.ShardCount; count != testShardCount {
 		t.Fatalf("%d shards count as restored, expected %d", count, testShardCount)
 	}
 	s.report(10, 10, nil)

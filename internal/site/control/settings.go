@@ -52,7 +52,6 @@ func (n *nodeView) surveyNodes() failover.Nodes {
 	}
 	all := n.listSettings()
 	nodes.RestoredProcessIDs, nodes.MayHaveMissedAttachment = n.restore.ListRestoredProcessIDs(), n.mayHaveMissedAttachment()
-	nodes.HasRestoredControlGroup = n.restore.IsRestoredShard(n.state.Control)
 	nodes.Live, nodes.AutoSuspendDelay = all, findSafestDelay(all, (*wire.NodeSettings).GetAutoSuspendDelayMs)
 	for _, settings := range all {
 		supported := version.Deployment(settings.BinaryVersion)

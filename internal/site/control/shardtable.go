@@ -83,13 +83,13 @@ func (entry *shardEntry) getLeader(d *detector.Detector, now time.Duration) kv.N
 }
 
 // aggregate summarizes the reports under the Mode of state.
-func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, restoredCount int, now time.Duration) failover.Shards {
+func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, restored failover.RestoredGroups, now time.Duration) failover.Shards {
 	mode := state.Mode
 	shards := failover.Shards{ResolvedTimestamp: kv.MaxTimestamp, Applied: kv.MaxTimestamp}
-	if shards.RestoredCount = restoredCount; restoredCount > 0 && failover.NeedsRestoreComparison(state) {
+	if shards.Restored = restored; restored.ShardCount > 0 && failover.NeedsRestoreComparison(state) {
 		shards.Restore = table.compareRestoredShards(mode)
 	}
-	if restoredCount > 0 {
+	if restored.ShardCount > 0 {
 		shards.RestoredUpTo, _ = table.findRestorePoint(mode)
 	}
 	for index := range table {

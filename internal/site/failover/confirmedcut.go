@@ -43,7 +43,7 @@ func (t *transition) recordRequiredCut() {
 
 // isCutUnchecked reports whether this standby may have confirmed more than getRequiredCut.
 func (t *transition) isCutUnchecked() bool {
-	return t.Shards.RestoredCount > 0 || t.state.HasRecoveredControlGroup
+	return !t.Shards.Restored.IsEmpty() || t.state.HasRecoveredControlGroup
 }
 
 // holdForRecovery makes the standby's cut final. Otherwise a delayed batch, or a given-up node that still runs, could raise it above the recovery's fork.

@@ -49,7 +49,7 @@ func (t *transition) editCurrentTimeline() *wire.Timeline {
 
 // AwaitsContinuation reports whether restored disks, with the given processes, must not serve yet even if the standby has checked them.
 func AwaitsContinuation(state *wire.SiteState, shards Shards, restoredProcessIDs []uint64) bool {
-	return shards.RestoredCount > 0 && state.Mode.Role.IsPrimary() &&
+	return !shards.Restored.IsEmpty() && state.Mode.Role.IsPrimary() &&
 		!IsRestoreWaived(state.WaivedProcessIds, restoredProcessIDs)
 }
 

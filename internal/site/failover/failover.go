@@ -63,9 +63,8 @@ type Shards struct {
 	IsStandbyDiskSpaceLow bool
 	// DamagedLogShards cannot reach the cut from their outage logs.
 	DamagedLogShards []kv.ShardID
-	// RestoredCount shards have most of their replicas on restored disks that nothing has checked.
-	RestoredCount int
-	// Restore is set if RestoredCount is not zero and NeedsRestoreComparison holds.
+	Restored         RestoredGroups
+	// Restore is set if Restored.ShardCount is not zero and NeedsRestoreComparison holds.
 	Restore RestoreComparison
 	// Histories and Recovered are set on a primary.
 	Histories HistoryChecks

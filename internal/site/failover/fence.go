@@ -25,7 +25,7 @@ func (t *transition) recordDrainedFence() {
 		fence := t.edit().Fence
 		fence.Drained, fence.LastCommitTimestamp, fence.WallTime = true, uint64(t.Shards.LastCommit), t.WallTime.UnixNano()
 		// The nodes beside a restored one still know a cut, although its shards lack their latest commits.
-		fence.IsHistoryUnchecked = t.Shards.RestoredCount > 0 || t.Cut == 0 && !t.Shards.Histories.IsCommon()
+		fence.IsHistoryUnchecked = !t.Shards.Restored.IsEmpty() || t.Cut == 0 && !t.Shards.Histories.IsCommon()
 	}
 }
 

@@ -19,8 +19,6 @@ type Nodes struct {
 	Live             []*wire.NodeSettings
 	// RestoredProcessIDs are the processes of this site whose restored disks nothing has checked.
 	RestoredProcessIDs []uint64
-	// HasRestoredControlGroup means that most voters of the control group are on such disks, at any deployment version.
-	HasRestoredControlGroup bool
 	// LowOnDiskSpace are the nodes of this site whose free space is below min_free_disk. Only Start gets them.
 	LowOnDiskSpace []kv.NodeID
 	// Silent are the other members, in the order of wire.SiteState.Members.

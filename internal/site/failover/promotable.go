@@ -63,8 +63,8 @@ func (t *transition) requireCompleteCut() error {
 	case t.state.Fence.GetHasRecoveredShards():
 		// findRecoveryFork decides.
 		return nil
-	case t.Shards.RestoredCount > 0 && !t.hasLatestSurvivingCommits():
-		cause = fmt.Sprintf("%d of its %d shards are on copied or restored disks and may lack confirmed commits", t.Shards.RestoredCount, len(t.state.Shards))
+	case t.Shards.Restored.ShardCount > 0 && !t.hasLatestSurvivingCommits():
+		cause = fmt.Sprintf("%d of its %d shards are on copied or restored disks and may lack confirmed commits", t.Shards.Restored.ShardCount, len(t.state.Shards))
 	case t.getRole().IsPrimary():
 		return nil
 	case !t.Shards.HasCut(required):
@@ -87,7 +87,7 @@ func (t *transition) hasLatestSurvivingCommits() bool {
 
 // requireStoppedOriginals needs the override for the promotion of a standby on unchecked disks.
 func (t *transition) requireStoppedOriginals(allowsUnreportedLoss bool) error {
-	if !t.getRole().IsStandby() || t.Shards.RestoredCount == 0 || allowsUnreportedLoss {
+	if !t.getRole().IsStandby() || t.Shards.Restored.IsEmpty() || allowsUnreportedLoss {
 		return nil
 	}
 	return OverrideError{error: fmt.Errorf("site %q is on restored disks, and the machines that they were copied from may have later confirmed commits; %s",

@@ -214,7 +214,7 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
-	case t.mayRemoteHaveLiftedLimit(), t.isRemoteSummaryOutdated(), t.Shards.RestoredCount > 0:
+	case t.mayRemoteHaveLiftedLimit(), t.isRemoteSummaryOutdated(), !t.Shards.Restored.IsEmpty():
 	case t.mayRemoteHaveSecondMajority() && t.getRecord().HasEnrolledWitness():
 		// That majority can lift its limit through the witness, of which the summary says nothing.
 	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp:

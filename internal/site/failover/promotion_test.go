@@ -30,7 +30,7 @@ func TestStandbyWithCutIsPromotedBeforeItHearsThatItsFirstCopyHasEnded(t *testin
 
 func startPromotionWithRestoredShards(site *testSite, restoredCount int) (*pb.Procedure, error) {
 	observation := site.observe()
-	observation.Shards.RestoredCount, observation.LinkSilence = restoredCount, time.Minute
+	observation.Shards.Restored.ShardCount, observation.LinkSilence = restoredCount, time.Minute
 	_, procedure, err := Start(site.state, &pb.ProcedureRequest{Kind: promote, Force: true}, observation)
 	return procedure, err
 }

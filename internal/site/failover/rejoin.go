@@ -134,7 +134,7 @@ func (t *transition) mayFollowWithoutReplicas() bool {
 	}
 	if t.getRole().IsPrimary() {
 		// Every shard was drained before the offer, and has shipped its commits up to the fork.
-		return t.isHandoverAccepted() && t.Shards.InDoubtCount == 0 && t.Shards.RestoredCount == 0 && !t.Shards.HasStaleBase
+		return t.isHandoverAccepted() && t.Shards.InDoubtCount == 0 && t.Shards.Restored.IsEmpty() && !t.Shards.HasStaleBase
 	}
 	// Above the fork, the outage logs would have commits that only the replicas can export.
 	_, divergence := t.compareWithRemote()

@@ -19,7 +19,7 @@ import (
 // mayHaveRunningOriginals reports whether the site is a restored primary whose originals may hold a lease, or could get one.
 func (t *transition) mayHaveRunningOriginals() bool {
 	hasArbiters := t.state.Allows(version.V5) && t.getRecord() != nil && t.state.HasOtherSite() && !t.state.IsOtherSiteDetached
-	return hasArbiters && (t.state.HasCopiedVote || t.Nodes.HasRestoredControlGroup) &&
+	return hasArbiters && (t.state.HasCopiedVote || t.Shards.Restored.HasControlGroup) &&
 		AwaitsContinuation(t.state, t.Shards, t.Nodes.RestoredProcessIDs) && t.getOwnRestoreClaim().GetStage() != wire.RestoreClaim_EXCLUSIVE
 }
 

@@ -90,7 +90,7 @@ func TestNextClaimOfRestoredPrimaryIsNoDeposition(t *testing.T) {
 func TestRestoredPrimaryNeedsClaimBeforeItHasMarkedItsVote(t *testing.T) {
 	primary, _ := newSitesWithInstances(t)
 	observation := primary.observe()
-	observation.Shards.RestoredCount, observation.Nodes = 1, Nodes{RestoredProcessIDs: []uint64{5}, HasRestoredControlGroup: true}
+	observation.Shards.Restored, observation.Nodes = RestoredGroups{ShardCount: 1, HasControlGroup: true}, Nodes{RestoredProcessIDs: []uint64{5}}
 	next := Advance(primary.state, observation)
 	require.Empty(t, next.WaivedProcessIds)
 	require.NotZero(t, next.Arbitration.GetProposal().GetOriginalClaimId())
@@ -101,7 +101,7 @@ func TestRestoredStandbyIsPromotedOnlyAbovePrimaryThatHasLostHistory(t *testing.
 	primary.historyCheck = wire.HistoryCheck_HISTORY_LOST
 	primary.runBoth(time.Second)
 	observation := standby.observe()
-	observation.Shards.RestoredCount = 1
+	observation.Shards.Restored.ShardCount = 1
 	promote := func(allowsUnreportedLoss bool) (*pb.Procedure, error) {
 		request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true, AllowUnreportedLoss: allowsUnreportedLoss}
 		_, procedure, err := Start(standby.state, request, observation)
@@ -122,7 +122,7 @@ func TestOverrideAcceptsPartlyRestoredShardsOnlyAfterTheStandbysCheck(t *testing
 	primary, _ := newSitesWithInstances(t)
 	primary.state.Shards = append(primary.state.Shards, primary.state.Shards[0])
 	observation := primary.observe()
-	observation.Shards.RestoredCount, observation.Nodes.RestoredProcessIDs, observation.Nodes.HasRestoredControlGroup = 1, []uint64{5}, true
+	observation.Shards.Restored.ShardCount, observation.Nodes.RestoredProcessIDs, observation.Shards.Restored.HasControlGroup = 1, []uint64{5}, true
 	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true}
 	_, _, err := Start(primary.state, request, observation)
 	require.NotContains(t, fmt.Sprint(err), "on copied or restored disks")

@@ -12,6 +12,17 @@ import (
 // A primary's restored disks serve nothing until the standby has checked them, or an operator waives that. A lifted lag
 // limit is no waiver: it may be from those disks, or from before their restore. So a waiver names the processes that it is for.
 
+// RestoredGroups are the groups that have most of their replicas on restored disks that nothing has checked.
+type RestoredGroups struct {
+	// ShardCount shards may lack commits.
+	ShardCount int
+	// HasControlGroup means that the site may have lost epochs, votes and cuts, and that its originals may have a control leader.
+	HasControlGroup bool
+}
+
+// IsEmpty reports whether no group depends on restored disks.
+func (groups RestoredGroups) IsEmpty() bool { return groups == RestoredGroups{} }
+
 // waiveRestoreChecks is part of each command that lets a primary go on without its standby.
 func (t *transition) waiveRestoreChecks() {
 	if t.hasUnwaivedRestore() {
@@ -19,9 +30,9 @@ func (t *transition) waiveRestoreChecks() {
 	}
 }
 
-// acceptRestoredDisks lets the site's restored disks serve. If a shard depends on them, it starts a timeline and returns true.
+// acceptRestoredDisks lets the site's restored disks serve. If a group depends on them, it starts a timeline and returns true.
 func (t *transition) acceptRestoredDisks() bool {
-	isDiscontinuity := t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore()
+	isDiscontinuity := t.hasUnwaivedGroup()
 	if t.waiveRestoreChecks(); isDiscontinuity {
 		t.continueTimeline()
 	}
@@ -43,15 +54,19 @@ func (t *transition) hasUnwaivedRestore() bool {
 	return !IsRestoreWaived(t.state.WaivedProcessIds, t.Nodes.RestoredProcessIDs)
 }
 
+func (t *transition) hasUnwaivedGroup() bool {
+	return !t.Shards.Restored.IsEmpty() && t.hasUnwaivedRestore()
+}
+
 // IsRestoreWaived reports whether waivedIDs, which is wire.SiteState.WaivedProcessIds, has all of restoredIDs.
 func IsRestoreWaived(waivedIDs, restoredIDs []uint64) bool {
 	return !slices.ContainsFunc(restoredIDs, func(id uint64) bool { return !slices.Contains(waivedIDs, id) })
 }
 
-// isLimitKnownLifted is false while a shard on restored disks awaits its check. The
+// isLimitKnownLifted is false while a group on restored disks awaits its check. The
 // limit may have returned after those disks were copied, and the standby would then rely on it.
 func (t *transition) isLimitKnownLifted() bool {
-	return !t.state.IsLimitEnforced() && (t.Shards.RestoredCount == 0 || !t.hasUnwaivedRestore())
+	return !t.state.IsLimitEnforced() && !t.hasUnwaivedGroup()
 }
 
 // NeedsRestoreComparison reports whether a restore can give a primary's shards different ages. That is possible even if
@@ -77,18 +92,18 @@ func (c RestoreComparison) IsWhole() bool { return c.PendingCount == 0 && !c.Has
 
 // isPartlyRestored reports whether some shards await the check of restored disks, and others may have later parts of their transactions.
 func (t *transition) isPartlyRestored() bool {
-	return t.Shards.RestoredCount > 0 && t.Shards.RestoredCount < len(t.state.Shards) && t.hasUnwaivedRestore()
+	return t.Shards.Restored.ShardCount > 0 && t.Shards.Restored.ShardCount < len(t.state.Shards) && t.hasUnwaivedRestore()
 }
 
 // requireWaivableRestore refuses a waiver that can start a second primary, unless isOverridden, or leave partial transactions.
 func (t *transition) requireWaivableRestore(isOverridden bool) error {
 	// Copies from before `standby attach` know of no standby, which has later commits and may have been promoted.
-	if t.Nodes.MayHaveMissedAttachment && t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() && !isOverridden {
+	if t.Nodes.MayHaveMissedAttachment && t.hasUnwaivedGroup() && !isOverridden {
 		return errors.New("the restored disks may be older than `plimsoll standby attach`, so promote the other site, unless it was never attached; " +
 			wire.FormatOverrideCommand("standby suspend"))
 	}
 	// The disks may have lost this site's vote for a promotion or for the witness's removal, of which the witness need not have heard.
-	isUnchecked := t.Shards.RestoredCount > 0 && t.hasUnwaivedRestore() && t.requireLink() != nil
+	isUnchecked := t.hasUnwaivedGroup() && t.requireLink() != nil
 	if isUnchecked && t.getRecord().HasEnrolledWitness() && !isOverridden {
 		return OverrideError{error: fmt.Errorf("site %q is on restored disks, so only the other site can tell that it has not been promoted; %s",
 			t.state.Site, wire.FormatOverrideCommand("standby suspend"))}
@@ -109,7 +124,7 @@ func (t *transition) requireWholeRestore() error {
 		if t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
 			alternative = "restore a backup"
 		}
-		return newWaiverError(fmt.Sprintf("%d of the %d shards of site %q are on copied or restored disks", t.Shards.RestoredCount, len(t.state.Shards), t.state.Site), alternative)
+		return newWaiverError(fmt.Sprintf("%d of the %d shards of site %q are on copied or restored disks", t.Shards.Restored.ShardCount, len(t.state.Shards), t.state.Site), alternative)
 	case comparison.PendingCount > 0:
 		return TransientError{newWaiverError(restorePendingCause, "start all nodes and repeat the command")}
 	}
@@ -139,7 +154,7 @@ func (t *transition) findRestoredCut() (kv.Timestamp, error) {
 	}
 }
 
-// maybeWaiveRestoreWithoutStandby needs a leader of every shard, because only then does RestoredCount cover a majority of each.
+// maybeWaiveRestoreWithoutStandby needs a leader of every shard, because only then does Shards.Restored cover a majority of each.
 func (t *transition) maybeWaiveRestoreWithoutStandby() {
 	if t.Shards.PendingCount == 0 && len(t.Shards.Leaderless) == 0 && t.requireWaivableRestore(false) == nil {
 		t.acceptRestoredDisks()

@@ -29,9 +29,9 @@ func TestNothingWaivesTheRestoreOfSomeShards(t *testing.T) {
 		return len(current.WaivedProcessIds) > 0
 	}
 	require.True(t, isWaivedWithoutOperator(Shards{}))
-	require.True(t, isWaivedWithoutOperator(Shards{RestoredCount: 2}))
+	require.True(t, isWaivedWithoutOperator(Shards{Restored: RestoredGroups{ShardCount: 2}}))
 	require.False(t, isWaivedWithoutOperator(Shards{PendingCount: 1}))
-	require.False(t, isWaivedWithoutOperator(Shards{RestoredCount: 1}))
+	require.False(t, isWaivedWithoutOperator(Shards{Restored: RestoredGroups{ShardCount: 1}}))
 
 	_, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true}, observation)
 	require.ErrorContains(t, err, "site detach")
@@ -48,7 +48,7 @@ func TestWhollyRestoredSiteIsWaivedOnlyIfItsShardsMatch(t *testing.T) {
 	fenced := state.CloneVT()
 	fenced.Mode.Role, fenced.Fence = wire.Role_ROLE_FENCED_PRIMARY, &wire.Fence{Cause: wire.Fence_PROMOTION}
 	for _, comparison := range []RestoreComparison{{}, {PendingCount: 1}, {CompleteUpTo: new(uint64(5)), HasMismatch: true}} {
-		observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 2, Restore: comparison}, Random: func() uint64 { return 1 }}
+		observation := Observation{LinkSilence: time.Hour, Shards: Shards{Restored: RestoredGroups{ShardCount: 2}, Restore: comparison}, Random: func() uint64 { return 1 }}
 		observation.Nodes.RestoredProcessIDs = []uint64{7}
 		_, _, err := Start(state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, observation)
 		require.Equal(t, comparison.IsWhole(), err == nil, "suspension with %+v: %v", comparison, err)
@@ -59,7 +59,7 @@ func TestWhollyRestoredSiteIsWaivedOnlyIfItsShardsMatch(t *testing.T) {
 
 func TestRecoveryOfRestoredSiteGoesBackToTheOldestCopy(t *testing.T) {
 	state := &wire.SiteState{Shards: []*wire.Placement{{}, {}}, LimitState: wire.LimitState_LIMIT_NO_STANDBY, Fence: &wire.Fence{Cause: wire.Fence_LOST_HISTORY, HasRecoveredShards: true}}
-	observation := Observation{Shards: Shards{ResolvedTimestamp: 9, RestoredCount: 2, Restore: RestoreComparison{CompleteUpTo: new(uint64(5)), HasMismatch: true}}}
+	observation := Observation{Shards: Shards{ResolvedTimestamp: 9, Restored: RestoredGroups{ShardCount: 2}, Restore: RestoreComparison{CompleteUpTo: new(uint64(5)), HasMismatch: true}}}
 	observation.Nodes.RestoredProcessIDs = []uint64{7}
 	cut, err := (&transition{Observation: observation, state: state}).findRecoveryFork()
 	require.NoError(t, err)
@@ -72,7 +72,7 @@ func newRestoredSite() (*wire.SiteState, Observation) {
 		Shards: []*wire.Placement{{Nodes: []uint32{1}}}, ReplicaCount: 1, DeploymentVersion: uint32(version.V4),
 		LimitState: wire.LimitState_LIMIT_NO_STANDBY, LimitLiftedReason: "no standby", HasStartedShards: true,
 	}
-	observation := Observation{LinkSilence: time.Hour, Shards: Shards{RestoredCount: 1}, EpochCeiling: 100, Random: rand.Uint64}
+	observation := Observation{LinkSilence: time.Hour, Shards: Shards{Restored: RestoredGroups{ShardCount: 1}}, EpochCeiling: 100, Random: rand.Uint64}
 	observation.Nodes.RestoredProcessIDs = []uint64{7}
 	return state, observation
 }

@@ -61,7 +61,9 @@ func (v View) listMoves() []groupMove {
 		moves = append(moves, groupMove{kv.ShardID(shard), v.State.Shards[shard], target.Shards[shard], report.GetVoters(), len(report.GetLearners()) > 0, hasLeader, awaitsRestoreCheck, 0})
 	}
 	voters, learners := v.Reports.ListControlMembers()
-	return append(moves, groupMove{kv.ControlGroup, v.State.Control, target.Control, voters, len(learners) > 0, true, false, 0})
+	// A primary that moved its control group off restored disks would not depose their originals. A standby has a new instance by then.
+	awaitsRestoreCheck := v.State.Mode.Role.IsPrimary() && v.Restore.IsRestoredShard(v.State.Control)
+	return append(moves, groupMove{kv.ControlGroup, v.State.Control, target.Control, voters, len(learners) > 0, true, awaitsRestoreCheck, 0})
 }
 
 // AdvanceChange returns the state that changes one replica in the placement of each group that has
@@ -160,7 +162,7 @@ func (v View) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placemen
 // mayFormRestoredMajority reports whether step, which adds node, has to wait for the check of a disk. Restore checks count
 // the nodes of a placement, so node and a restored minority would be a restored majority, which peers cannot check.
 func (v View) mayFormRestoredMajority(move groupMove, step *wire.Placement, node kv.NodeID) bool {
-	if move.group == kv.ControlGroup || !move.hasLeader || v.State.Mode.Role.IsStandby() {
+	if !move.hasLeader || v.State.Mode.Role.IsStandby() {
 		return false
 	}
 	return v.isUncheckedNewNode(node) || v.Restore.IsRestoredShard(move.withPreviousVoters(step))
@@ -205,7 +207,11 @@ func (v View) describeMembershipStep() string {
 		if move.isDone() {
 			doneCount++
 		} else if move.awaitsRestoreCheck {
-			waiting = fmt.Sprintf("; waiting for the other site to check shard %d, which is on copied or restored disks", move.group)
+			group := fmt.Sprintf("shard %d", move.group)
+			if move.group == kv.ControlGroup {
+				group = "the control group"
+			}
+			waiting = fmt.Sprintf("; waiting for the other site to check %s, which is on copied or restored disks", group)
 		}
 		for _, node := range placement.Subtract(move.target.Nodes, move.voters) {
 			if !v.Detector.HasAnswered(kv.NodeID(node)) {

@@ -2,8 +2,9 @@
 //
 // Invariants:
 //   - A node's mark is in its log, and ends only under a confirmed site state.
-//   - Peers check a restored disk only if every majority of its shards includes a trusted one.
+//   - Peers check a restored disk only if every majority of its groups includes a trusted one. The control group counts like a shard.
 //   - An empty disk that is filled from a restored majority inherits the mark.
+//   - A standby's empty disk is trusted only once its control group is.
 //   - A restored replica that its group has removed counts as an empty one.
 package restorecheck
 
@@ -34,8 +35,8 @@ const (
 func MarkRestored(log wal.Log) wal.Batch {
 	batch := multiraft.MarkRestored(log)
 	batch.Metadata = append(batch.Metadata, wal.Metadata{Key: uncheckedRestoreKey, Value: []byte{1}})
-	for _, shard := range listStoredShards(log) {
-		batch.Metadata = append(batch.Metadata, multiraft.MarkUnresumed(kv.ShardID(shard)))
+	for _, group := range listStoredGroups(log) {
+		batch.Metadata = append(batch.Metadata, multiraft.MarkUnresumed(kv.ShardID(group)))
 	}
 	batch.Metadata = append(batch.Metadata, observer.MarkRestored()...)
 	return batch
@@ -48,7 +49,7 @@ func HasRestoreMark(log wal.Log) bool { return log.GetMetadata(uncheckedRestoreK
 type marks struct {
 	// isMarked means that the disk was restored, and has not been checked.
 	isMarked bool
-	// hasRestoredMajority means that isMarked is set, and that IsRestoredShard has held for one of the node's shards since.
+	// hasRestoredMajority means that isMarked is set, and that IsRestoredShard has held for one of the node's groups since.
 	hasRestoredMajority bool
 	// isReplacement means that the node started on an empty disk, which it may fill from unchecked restored disks.
 	isReplacement bool
@@ -68,7 +69,7 @@ type Checker struct {
 	unresumedShards []uint32
 	// isCatchingUp is as in detector.RestoreStatus.
 	isCatchingUp bool
-	// isSiteHeld means that the site is a primary with a restored shard, which only the standby can check.
+	// isSiteHeld means that the site is a primary with a restored group, which only the standby can check.
 	isSiteHeld bool
 }
 
@@ -80,7 +81,7 @@ func NewChecker(log wal.Log, peers *detector.Detector, self kv.NodeID, processID
 		hasRestoredMajority: isMarked && log.GetMetadata(restoredMajorityKey) != nil,
 		isReplacement:       isDiskEmpty || log.GetMetadata(uncheckedReplacementKey) != nil,
 	}}
-	c.unresumedShards = filterUnresumed(log, listStoredShards(log))
+	c.unresumedShards = filterUnresumed(log, listStoredGroups(log))
 	return c
 }
 
@@ -155,27 +156,34 @@ func (c *Checker) hasUncheckedVoters(shard *wire.Placement, isMarked func(kv.Nod
 	})
 }
 
-// canPeersCheck reports whether every majority of each of this node's shards, other than exemptShards, includes a live node whose disk is trusted.
-func (c *Checker) canPeersCheck(state *wire.SiteState, exemptShards []uint32) bool {
+// canPeersCheck reports whether every majority of each of this node's groups, other than exemptGroups, includes a live node whose disk is trusted.
+func (c *Checker) canPeersCheck(state *wire.SiteState, exemptGroups []uint32) bool {
 	isUnproven := func(node kv.NodeID) bool {
 		return c.peers.GetHeartbeat(node) == nil || c.peers.IsDead(node) || c.HasUncheckedDisk(node)
 	}
-	return !c.hasLocalShard(state, func(index uint32, shard *wire.Placement) bool {
-		return !slices.Contains(exemptShards, index) && placement.IsMajority(shard, isUnproven)
+	return !c.hasLocalGroup(state, func(index uint32, shard *wire.Placement) bool {
+		return !slices.Contains(exemptGroups, index) && placement.IsMajority(shard, isUnproven)
 	})
 }
 
-// hasLocalShard reports whether matches holds for a shard that may have a replica on this node.
-func (c *Checker) hasLocalShard(state *wire.SiteState, matches func(index uint32, shard *wire.Placement) bool) bool {
+// hasMatchingGroup reports whether matches holds for the control group or a shard of state. index is the group's kv.ShardID.
+func hasMatchingGroup(state *wire.SiteState, matches func(index uint32, group *wire.Placement) bool) bool {
 	for index, shard := range state.Shards {
-		if slices.Contains(shard.ListPossibleHosts(), uint32(c.self)) && matches(uint32(index), shard) {
+		if matches(uint32(index), shard) {
 			return true
 		}
 	}
-	return false
+	return matches(uint32(kv.ControlGroup), state.Control)
 }
 
-// maybeRecordRestoredMajority keeps a restored shard unchecked across restarts and disk replacements.
+// hasLocalGroup is hasMatchingGroup for the groups that may have a replica on this node.
+func (c *Checker) hasLocalGroup(state *wire.SiteState, matches func(index uint32, group *wire.Placement) bool) bool {
+	return hasMatchingGroup(state, func(index uint32, group *wire.Placement) bool {
+		return slices.Contains(group.ListPossibleHosts(), uint32(c.self)) && matches(index, group)
+	})
+}
+
+// maybeRecordRestoredMajority keeps a restored group unchecked across restarts and disk replacements.
 // A replacement inherits the mark, because its replica is a copy of the restored ones.
 // Until one of those has resumed as a voter, the shard has lost nothing, and their own marks hold the site.
 func (c *Checker) maybeRecordRestoredMajority(state *wire.SiteState) {
@@ -185,7 +193,7 @@ func (c *Checker) maybeRecordRestoredMajority(state *wire.SiteState) {
 	hasResumedOnRestoredDisks := func(index uint32, shard *wire.Placement) bool {
 		return c.IsRestoredShard(shard) && c.mayHaveResumedVoter(index, shard)
 	}
-	if c.hasLocalShard(state, hasResumedOnRestoredDisks) {
+	if c.hasLocalGroup(state, hasResumedOnRestoredDisks) {
 		c.own = marks{isMarked: true, hasRestoredMajority: true}
 		c.log.Append(wal.Batch{Metadata: []wal.Metadata{
 			{Key: uncheckedRestoreKey, Value: []byte{1}}, {Key: restoredMajorityKey, Value: []byte{1}}, {Key: uncheckedReplacementKey},
@@ -193,7 +201,7 @@ func (c *Checker) maybeRecordRestoredMajority(state *wire.SiteState) {
 	}
 }
 
-// maybeClearReplacementMark trusts a replacement once none of its shards would be restored even if every silent node had the mark.
+// maybeClearReplacementMark trusts a replacement once none of its groups would be restored even if every silent node had the mark.
 func (c *Checker) maybeClearReplacementMark(state *wire.SiteState) {
 	if !c.own.isReplacement {
 		return
@@ -202,7 +210,11 @@ func (c *Checker) maybeClearReplacementMark(state *wire.SiteState) {
 		disk, _ := c.findMarks(node)
 		return disk.isMarked || !c.peers.HasAnswered(node)
 	}
-	if !c.hasLocalShard(state, func(_ uint32, shard *wire.Placement) bool { return c.hasUncheckedVoters(shard, mayBeMarked) }) {
+	// Beside a restored control group, it must not grant leases or count as a needed node for its predecessor, which the originals may have.
+	if state.Mode.Role.IsStandby() && c.hasUncheckedVoters(state.Control, mayBeMarked) {
+		return
+	}
+	if !c.hasLocalGroup(state, func(_ uint32, group *wire.Placement) bool { return c.hasUncheckedVoters(group, mayBeMarked) }) {
 		c.own.isReplacement = false
 		c.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedReplacementKey}}}, nil)
 	}
@@ -213,17 +225,18 @@ func IsWaived(state *wire.SiteState, processIDs []uint64) bool {
 	return state.Mode.Role == wire.Role_ROLE_PRIMARY && !state.IsLimitEnforced() && failover.IsRestoreWaived(state.WaivedProcessIds, processIDs)
 }
 
-// CountRestoredShards returns the number of shards of state for which IsRestoredShard holds.
-func (c *Checker) CountRestoredShards(state *wire.SiteState) (count int) {
+// FindRestoredGroups returns the groups of state for which IsRestoredShard holds.
+func (c *Checker) FindRestoredGroups(state *wire.SiteState) (groups failover.RestoredGroups) {
 	if !c.own.isMarked && !c.peers.HasMatchingPeer(func(_ kv.NodeID, last *wire.Heartbeat) bool { return last.GetHasUncheckedRestore() }) {
-		return 0
+		return groups
 	}
 	for _, shard := range state.Shards {
 		if c.IsRestoredShard(shard) {
-			count++
+			groups.ShardCount++
 		}
 	}
-	return count
+	groups.HasControlGroup = c.IsRestoredShard(state.Control)
+	return groups
 }
 
 // ListRestoredProcessIDs returns the site's processes whose last known state has the mark of a restored disk.
@@ -276,7 +289,7 @@ func (c *Checker) UpdateMarks(state *wire.SiteState, evidence Evidence) bool {
 			c.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: uncheckedRestoreKey}, {Key: restoredMajorityKey}}}, nil)
 		}
 	}
-	c.isSiteHeld = !state.Mode.Role.IsStandby() && c.CountRestoredShards(state) > 0 && !IsWaived(state, c.ListRestoredProcessIDs())
+	c.isSiteHeld = !state.Mode.Role.IsStandby() && !c.FindRestoredGroups(state).IsEmpty() && !IsWaived(state, c.ListRestoredProcessIDs())
 	return c.own != previous.own || c.GetStatus() != previous.GetStatus() || c.isSiteHeld != previous.isSiteHeld ||
 		len(c.unresumedShards) != len(previous.unresumedShards)
 }

@@ -11,15 +11,13 @@ import (
 )
 
 // `node recover` removes voters without changing the placement. A restored disk can lose a shard's commits
-// only as a voter, so each marked node announces the shards for which multiraft.IsUnresumed holds.
+// only as a voter, so each marked node announces the shards for which multiraft.IsUnresumed holds. They include kv.ControlGroup.
 
-func listStoredShards(log wal.Log) (shards []uint32) {
+func listStoredGroups(log wal.Log) (groups []uint32) {
 	for _, group := range log.GetGroups() {
-		if group.Group != kv.ControlGroup {
-			shards = append(shards, uint32(group.Group))
-		}
+		groups = append(groups, uint32(group.Group))
 	}
-	return shards
+	return groups
 }
 
 func filterUnresumed(log wal.Log, shards []uint32) []uint32 {

@@ -29,8 +29,28 @@ func init() {
 		},
 		{
 			name: "A10 copies from version 4 need no claim", test: "TestRestoredPrimaryNeedsClaimBeforeItHasMarkedItsVote",
-			original:    `(t.state.HasCopiedVote || t.Nodes.HasRestoredControlGroup)`,
+			original:    `(t.state.HasCopiedVote || t.Shards.Restored.HasControlGroup)`,
 			replacement: `t.state.HasCopiedVote`,
+		},
+		{
+			name: "A10 peers check a restored control group", test: "TestPeersCheckNoRestoredControlMajority",
+			original:    `return matches(uint32(kv.ControlGroup), state.Control)`,
+			replacement: `return false`,
+		},
+		{
+			name: "A10 only a restored shard stops a primary", test: "TestRestoredControlGroupStopsEveryNodeOfPrimary",
+			original:    `groups.HasControlGroup = c.IsRestoredShard(state.Control)`,
+			replacement: ``,
+		},
+		{
+			name: "A10 only a restored shard needs a claim", test: "TestRestoredControlGroupAloneAwaitsWitness",
+			original:    `return !shards.Restored.IsEmpty() && state.Mode.Role.IsPrimary() &&`,
+			replacement: `return shards.Restored.ShardCount > 0 && state.Mode.Role.IsPrimary() &&`,
+		},
+		{
+			name: "A8 an empty disk is trusted beside a restored control group", test: "TestEmptyStandbyDiskAwaitsCheckOfControlGroup",
+			original:    `if state.Mode.Role.IsStandby() && c.hasUncheckedVoters(state.Control, mayBeMarked) {`,
+			replacement: `if false {`,
 		},
 		{
 			name: "A8 any host of a replica is a needed node", test: "TestRestoredStandbyIsAdmittedOnlyBesideNeededNode",

@@ -2,15 +2,18 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // copyStoppedSite stops site. restore starts it from copies that lack no commit, and whose originals it cannot tell from running ones.
@@ -59,6 +62,37 @@ func TestRestoredPrimaryAwaitsWitness(t *testing.T) {
 		healEast()
 		s.requireServiceAfterLease(p, claimID, min(timing.WitnessLeaseDuration, s.scenario.deployment.LagLimit.Duration))
 	})
+}
+
+// separateControlMajority removes a control node of east, and returns two of the new ones that share no shard.
+func (s *simulation) separateControlMajority(p *process) []*machine {
+	leaving := s.findMachineByID(kv.NodeID(s.monitor.siteStates[east].Control.Nodes[1]))
+	s.requireDecision(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: leaving.describe()})
+	state := s.monitor.siteStates[east]
+	for _, excluded := range state.Control.Nodes {
+		pair := placement.Subtract(state.Control.Nodes, []uint32{excluded})
+		if !slices.ContainsFunc(state.Shards, func(shard *wire.Placement) bool { return len(placement.Subtract(pair, shard.Nodes)) == 0 }) {
+			return []*machine{s.findMachineByID(kv.NodeID(pair[0])), s.findMachineByID(kv.NodeID(pair[1]))}
+		}
+	}
+	s.fail("setup", "every two of the control nodes %v share one of the shards %v", state.Control.Nodes, state.Shards)
+	return nil
+}
+
+func TestRestoredControlGroupAloneAwaitsWitness(t *testing.T) {
+	t.Parallel()
+	options := Options{hasWitness: true, hasLargePrimary: true, shardCount: 2, standbyShapes: []siteShape{{1, 1}}}
+	require.NoError(t, checkScriptAlone(options, func(s *simulation, p *process) {
+		copied, claimID := s.separateControlMajority(p), s.monitor.siteStates[east].Arbitration.ClaimId
+		s.monitor.arbitration.isAdmissionBlocked = true
+		heal, _ := s.cutLocations(east, witnessLocation), s.cutLocations(west, witnessLocation)
+		saveDisks(copied...)()
+		p.sleep(s.getLeaseExpiryTime() + 5*time.Second)
+		s.requireNoService(p, east)
+		s.requireOverrideRefusal(p, east, newSuspension())
+		heal()
+		s.requireServiceAfterLease(p, claimID, min(timing.WitnessLeaseDuration, s.scenario.deployment.LagLimit.Duration))
+	}))
 }
 
 // In each case, the originals may serve without any arbiter that the copies reach.
