@@ -45,7 +45,7 @@ func hasUnrecordedStandby(state *wire.SiteState) bool {
 func (s *simulation) maybeAdmitNewStandby(state *wire.SiteState) {
 	monitor, site := &s.monitor.arbitration, state.Site
 	lacksVote := func(state *wire.SiteState) bool {
-		return hasUnrecordedStandby(state) || state.Mode.Role == wire.Role_ROLE_PRIMARY && (state.HasCopiedVote || s.isRestoreOverrideAdvised(site))
+		return hasUnrecordedStandby(state) || state.GetMode().GetRole() == wire.Role_ROLE_PRIMARY && (state.HasCopiedVote || s.isRestoreOverrideAdvised(site))
 	}
 	if monitor.isAdmissionBlocked || !lacksVote(state) {
 		return
