@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -155,8 +156,20 @@ func (t *transition) describeRestoreClaim() string {
 	if !t.isRestoreClaimBlocked() {
 		return "is on restored disks, and waits until any lease of the machines that they were copied from has expired"
 	}
-	return "is on restored disks, and not every arbiter confirms that the machines that they were copied from get no lease; " +
-		wire.FormatOverrideCommand("standby suspend") + ", and then `plimsoll standby resume`"
+	description := "is on restored disks, and not every arbiter confirms that the machines that they were copied from get no lease; "
+	if nodes := t.listAwaitedStandbyNodes(); len(nodes) > 0 {
+		description += fmt.Sprintf("the standby's nodes %v are silent and may grant one, so start them; otherwise, ", nodes)
+	}
+	return description + wire.FormatOverrideCommand("standby suspend") + ", and then `plimsoll standby resume`"
+}
+
+// listAwaitedStandbyNodes returns the silent nodes of a standby that answers, and has adopted this site's claim without confirming it.
+func (t *transition) listAwaitedStandbyNodes() []kv.NodeID {
+	claim, vote := t.getOwnRestoreClaim(), t.Remote.GetVote()
+	if claim == nil || vote.GetRecord().GetClaimId() != claim.ClaimId || vote.GetExclusiveClaimId() == claim.ClaimId {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(t.Nodes.Silent), func(node kv.NodeID) bool { return t.isLocalNode(uint32(node)) })
 }
 
 // DescribeRestoreClaim returns why the originals of a restored primary keep it from serving, or "".
