@@ -7,6 +7,8 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [One restarted node took a leadership back, and kept an outage log from starting](unchecked-leader-blocks-outage-log.md)
 - [Copies of a control majority that shared no shard served beside their originals](control-copies-serve-beside-originals.md)
 - [An empty disk counted as the needed node of a restored standby](empty-disk-proves-succession.md)
+- [A dead node of a one-replica standby keeps a restored primary down](dead-standby-node-blocks-restored-primary.md) (open)
+- [A promotion during the site's own handover fenced both sites](promotion-during-handover-fences-both.md)
 - [A restored primary served beside the machines that it was copied from](restored-primary-serves-beside-originals.md)
 - [Two restored disks of a five-node standby stopped the primary](restored-standby-minority-stops-primary.md)
 - [A restore of both sites left both down if the primary's copy was the older one](older-primary-copy-stops-both-sites.md)

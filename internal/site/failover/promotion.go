@@ -26,6 +26,10 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.requirePromotable(); err != nil {
 		return nil, err
 	}
+	if t.state.Fence.GetCause() == wire.Fence_HANDOVER && t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.isLinkTwoWay() {
+		// The other site may be starting its timeline, and a sibling of that would fence both.
+		return nil, TransientError{fmt.Errorf("site %q has offered a handover, and the other site answers: wait for the result of the switchover", t.state.Site)}
+	}
 	if relation, _ := t.compareWithRemote(); t.getRole().IsStandby() && relation == descendant && t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_STANDBY {
 		return nil, fmt.Errorf("site %q has lost a timeline that the other site has as a standby: promote that site with --site", t.state.Site)
 	}

@@ -114,3 +114,13 @@ func TestRequestJoinsPromotionOfPrimaryOnlyWithCurrentGrant(t *testing.T) {
 	require.NoError(t, err)
 	require.Same(t, east.state.SiteProcedure, procedure)
 }
+
+func TestPromotionWaitsForHandoverOverWorkingLink(t *testing.T) {
+	east, _ := newSites(t)
+	east.start(switchover)
+	east.state.Fence.Cause, east.shardMode = wire.Fence_HANDOVER, east.state.Mode
+	east.requireRefusal(promote, "has offered a handover")
+
+	east.silence = time.Minute
+	east.start(promote)
+}

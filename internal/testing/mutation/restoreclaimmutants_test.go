@@ -53,6 +53,11 @@ func init() {
 			replacement: `if false {`,
 		},
 		{
+			name: "a promotion races the site's own handover", test: "TestPromotionWaitsForHandoverOverWorkingLink",
+			original:    `&& t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.isLinkTwoWay() {`,
+			replacement: `&& false {`,
+		},
+		{
 			name: "A8 any host of a replica is a needed node", test: "TestRestoredStandbyIsAdmittedOnlyBesideNeededNode",
 			original: `node := kv.NodeID(shard.Nodes[0])
 		isOnlyReplica := isOnlyReplicaOn(shard, node) &&`,
