@@ -77,7 +77,7 @@ func OpenArchive(ctx context.Context, store objectstore.Store) (*Archive, error)
 
 // classifyBaseWithoutManifest records a base as unfinished if it has the marker, and as unreadable if it has only data files.
 func (a *Archive) classifyBaseWithoutManifest(ctx context.Context, sequence uint64) error {
-	directory, hasDataFile := a.getBaseDirectory(sequence), false
+	directory, lastDataName := a.getBaseDirectory(sequence), ""
 	for entry, err := range directory.List(ctx, "") {
 		if err != nil {
 			return err
@@ -87,10 +87,23 @@ func (a *Archive) classifyBaseWithoutManifest(ctx context.Context, sequence uint
 			a.lastUnfinishedSequence = sequence
 			return nil
 		}
-		hasDataFile = hasDataFile || strings.HasPrefix(entry.Name, "shard-")
+		if strings.HasPrefix(entry.Name, "shard-") {
+			lastDataName = entry.Name
+		}
 	}
-	if !hasDataFile {
+	if lastDataName == "" {
 		return nil
+	}
+	// A listing is no snapshot, and can miss both files while the base is completed or removed.
+	// The manifest is written before the marker is deleted, and a removal deletes the data files before it, hence this order.
+	for _, name := range []string{unfinishedMarkerName, manifestName, lastDataName} {
+		_, err := directory.Read(ctx, name, 0, 1)
+		if isAbsent := errors.Is(err, fs.ErrNotExist); err != nil && !isAbsent {
+			return err
+		} else if isAbsent == (name == lastDataName) {
+			a.lastUnfinishedSequence = sequence
+			return nil
+		}
 	}
 	// 148423d writes no marker, digest or segment interval, so its base is unfinished or unreadable, and counts as absent.
 	if previous, err := a.Log.ReadHeader(ctx, sequence-1); err != nil || previous.PreviousDigest != "" || previous.SegmentInterval != 0 {
