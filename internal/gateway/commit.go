@@ -258,7 +258,12 @@ func (resolve *resolveOperation) handleOutcome(s *services, call *Call, result o
 }
 
 func (resolve *resolveOperation) acknowledge(s *services, call *Call) {
-	if !s.admission.mayAcknowledge(resolve.commitTimestamp) {
+	// Fenced shards answer queries too, so only a recent fetch shows that a commit which the standby lacks is not lost.
+	needsFetch := call.arrivalTime >= s.lease.getFetchExpiry() && !s.admission.isIrrevocable(resolve.commitTimestamp)
+	if needsFetch && !s.epochs.isSequencerFenced {
+		s.epochs.requestFetch()
+	}
+	if needsFetch || !s.admission.mayAcknowledge(resolve.commitTimestamp) {
 		s.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}

@@ -81,3 +81,19 @@ func TestVoteFromBeforeMissedFenceAcknowledgesNoRepeat(t *testing.T) {
 		requireEqual(t, "the repeat's prepare count", len(actortest.Take[*wire.Prepare](h.env)), 0)
 	}
 }
+
+func TestResolveReportsUnconfirmedCommitOnlyAfterRecentFetch(t *testing.T) {
+	for _, isFenced := range []bool{false, true} {
+		h := newLeaseHarness(t)
+		h.advance(timing.LeaseRequestInterval)
+		h.grantLease()
+		key, request := h.newCommit(0)
+		h.env.Clock += timing.LeaseMargin
+		h.isSequencerFenced = isFenced
+		result := h.submitWithoutEpoch(newResolve(request))
+		h.deliverVote(key, 0, committed, uint64(h.epoch.Timestamp())+1)
+		h.requirePending(result)
+		h.answerEpochFetch()
+		requireEqual(t, "the commit is reported", result.GetResolve().GetCommitted(), !isFenced)
+	}
+}

@@ -122,6 +122,7 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	}
 	g.isCutOff, g.lastFetch = false, sample
 	g.publishedEpoch.Store(uint64(g.epochs.newest))
+	wasFetchExpired := g.env.Now() >= g.lease.getFetchExpiry()
 	wasExemptionOver := !g.admission.isLimitStateCurrent(g.env.Now())
 	g.admission.lastFetchTime, g.admission.lastFetchRoundTrip = sample.time, g.env.Now()-sample.time
 	g.admission.lag.addSample(sample)
@@ -135,7 +136,7 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	g.timestamps.resumeEpochWaiters(sample.epoch)
 	g.resumeFetchWaiters(sample.time)
 	g.resumeProofWaiters()
-	if wasExemptionOver || isFirstMeasurement {
+	if wasExemptionOver || wasFetchExpired || isFirstMeasurement {
 		g.resumeLagWaiters()
 	}
 }

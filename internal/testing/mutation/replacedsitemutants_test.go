@@ -20,6 +20,11 @@ var replacedSiteMutants = []mutant{
 		replacement: `true ||`,
 	},
 	{
+		name: "P4 Resolve reports a commit without a recent fetch", test: "TestResolveReportsUnconfirmedCommitOnlyAfterRecentFetch",
+		original:    `if needsFetch || !s.admission`,
+		replacement: `if !s.admission`,
+	},
+	{
 		name: "P4 the bypass stays open without a recent fetch", test: "TestCallAtEarlierReadPointIsRefusedAfterMissedFence",
 		original:    `g.lease.getFetchExpiry(), g.admission.getExemptionEnd())`,
 		replacement: `g.admission.getExemptionEnd())`,
