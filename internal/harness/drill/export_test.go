@@ -1,6 +1,11 @@
 package drill
 
-import "time"
+import (
+	"context"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
 
 // These scenarios must fail. Their tests are external, because drilltest imports this package.
 var (
@@ -22,6 +27,13 @@ var (
 			restoreDisk(t, node)
 		}
 		t.startNodes(nodes...)
+		// After a restore of both sites, no arbiter can exclude that the originals run.
+		t.waitUntil("the override for the restored sites", func(context.Context) error {
+			_, err := t.tryProcedure(t.primarySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true})
+			return err
+		})
+		t.runProcedure(t.primarySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_RESUME_STANDBY})
+		t.waitUntilLimitEnforced()
 		// A client never reads the standby below a timestamp that it has seen. Each control term skips a range of epochs.
 		for t.fetchTimestamp() <= lostTimestamp {
 			t.killNodes(t.listPrimaryNodes()...)
