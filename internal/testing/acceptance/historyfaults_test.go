@@ -47,7 +47,8 @@ func (r *run) restorePrimary() {
 }
 
 // recoverPrimary wipes two of the primary's three nodes under load, and runs `node recover` once. One of them has
-// stopped syncing before, so the survivor's log has every acknowledged commit, and each must stay live or be exported whole.
+// stopped syncing before, so the survivor's log has the votes of every acknowledged commit. Each must stay live or be exported:
+// whole if that log proves the commit, and otherwise at least as undecided prepares.
 func (r *run) recoverPrimary() {
 	nodes := r.shuffleNodes(r.primary)
 	if len(nodes) != 3 {
