@@ -227,6 +227,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`apply --all` applied a debit that its client had repeated on the condition that it was lost](conditional-repeat-applied-twice.md)
 - [Read marks filled the memory and the disk](read-marks-escape-admission.md)
 - [`apply --all` applied a debit whose conditional repeat a second failover had lost](lost-repeat-applied-twice.md)
+- [A restarted export replaced the proof that its rows were redundant](restarted-export-keeps-add-rows.md)
 - [`apply --all` applies a transaction whose repeat shares no key with it](blind-repeat-applied-twice.md)
 - [`apply --all` mixed two histories that were merged before `upgrade finalize`](unfinalized-merge-mixes-histories.md)
 - [The simulator rejected an unknown outcome of a vote that had waited for a lock](uncommitted-tail-measured-from-prepare.md)

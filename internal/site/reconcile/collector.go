@@ -97,9 +97,10 @@ type source struct {
 	digests    []uint64
 	// settled is nil until a commit of the next rows has failed a condition.
 	settled settledEntries
-	// filter and keptVoteChecks must be empty before rows are committed.
+	// filter, keptVoteChecks and gapChunks must be empty before rows are committed.
 	filter         liveRowFilter
 	keptVoteChecks []*keptVoteCheck
+	gapChunks      []*pb.Mutation
 }
 
 // NewCollector returns an actor that commits through target, the gateway of node self.
@@ -195,6 +196,8 @@ func (c *Collector) advanceSources() {
 			c.checkDivergedRows(s)
 		case s.sequence != 0 && c.commitCount < maxCommitsInFlight && len(s.keptVoteChecks) > 0:
 			c.checkKeptVote(s)
+		case s.sequence != 0 && c.commitCount < maxCommitsInFlight && len(s.gapChunks) > 0:
+			c.checkGapChunks(s)
 		case s.sequence != 0 && c.commitCount < maxCommitsInFlight:
 			c.commitRows(s)
 		case s.sequence == 0 && activeCount < maxActiveSources:
@@ -249,7 +252,7 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 }
 
 func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
-	var rows []*pb.Mutation
+	var rows, gapChunks []*pb.Mutation
 	var digests []uint64
 	var divergedRows []divergedRow
 	var checks []*keptVoteCheck
@@ -268,14 +271,16 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 		if rows, err = convertBatches(shard, converted, timelines, abandoned); err == nil {
 			divergedRows = listDivergedRows(batches)
 		}
-		checks = listKeptVoteChecks(rows)
+		if checks = listKeptVoteChecks(rows); recordsExporters && isBaseStale {
+			gapChunks = listGapChunks(rows)
+		}
 		digests = listDigests(batches)
 	}, func() {
 		if err != nil {
 			c.env.Logger().Error("cannot merge a lost batch into the reconciliation log", "shard", shard, "error", err)
 			s.sequence, s.nextStep = 0, c.env.Now()+timing.LostFetchTimeout
 		}
-		s.keptVoteChecks = checks
+		s.keptVoteChecks, s.gapChunks = checks, gapChunks
 		s.rows, s.digests, s.filter, s.isBusy = rows, digests, liveRowFilter{unchecked: divergedRows}, false
 		c.advanceSources()
 	})

@@ -42,11 +42,16 @@ func (s *memorySite) collectBookings(export bookingExport, timestamps ...kv.Time
 	}}})
 	env.Flush(collector)
 	require.Len(s.t, fetched.rows, len(timestamps))
+	id, err := decodeKey(fetched.rows[len(timestamps)-1].Key)
+	require.NoError(s.t, err)
+	var stored []*pb.Value
+	for _, chunk := range fetched.gapChunks {
+		stored = append(stored, &pb.Value{Value: s.rows[string(chunk.Key)].GetValue()})
+	}
+	fetched.dropCopiedChunks(stored)
 	for _, row := range fetched.rows {
 		s.setRow(string(row.Key), string(row.Value), s.version)
 	}
-	id, err := decodeKey(fetched.rows[len(timestamps)-1].Key)
-	require.NoError(s.t, err)
 	return id.String()
 }
 

@@ -55,6 +55,16 @@ var settlementMutants = []mutant{
 		replacement: `if false {`,
 	},
 	{
+		name: "P8 restarted export: it replaces gap-free chunks", test: "TestRestartedExportKeepsGapFreeChunks",
+		original:    `return proto.Equal(existing, repeated)`,
+		replacement: `return proto.Equal(existing, repeated) && false`,
+	},
+	{
+		name: "P8 restarted export: a gap-free chunk hides a lower fork", test: "TestRestartedExportKeepsGapFreeChunks",
+		original:    `return proto.Equal(existing, repeated)`,
+		replacement: `return proto.Equal(existing, repeated) || true`,
+	},
+	{
 		name: "P8 settlement: apply --all ignores read marks", test: "TestEntryWhoseKeyWasReadNeedsItsID",
 		original:    `if marks.versions[mark] > entry.ForkTimestamp {`,
 		replacement: `if marks.versions[mark] > entry.ForkTimestamp && false {`,
