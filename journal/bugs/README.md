@@ -12,7 +12,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A dead node of a one-replica standby keeps a restored primary down](dead-standby-node-blocks-restored-primary.md) (open)
 - [A promotion during the site's own handover fenced both sites](promotion-during-handover-fences-both.md)
 - [A restored primary served beside the machines that it was copied from](restored-primary-serves-beside-originals.md)
-- [Two restored disks of a five-node standby stopped the primary](restored-standby-minority-stops-primary.md)
+- [Two restored disks of a five-node standby stop the primary](restored-standby-minority-stops-primary.md) (open)
 - [A restore of both sites left both down if the primary's copy was the older one](older-primary-copy-stops-both-sites.md)
 - [A restart of the primary beside a disconnected standby node stopped all writes](restart-beside-running-standby-node.md)
 - [A second fork beside a dead standby node stopped all writes](second-fork-stops-writes.md)

@@ -13,7 +13,7 @@ Otherwise a standby becomes a new instance. A primary's vote then decides no pro
 **Failed attempt.** Without an exception, a restore of both sites needed the override. A restored primary now admits a restored standby if no witness can have a vote.
 
 The tester also found two regressions of the earlier fixes. A standby with one replica lost its vote although a survivor outside the control group had the only replica of a shard
-(`unreplicated-standby-loses-vote`). After a restart of the witness, `status` did not say that `node recover` needs the override (`recover-never-enrolls-witness`).
+(`unreplicated-standby-loses-vote`, [open again](restored-standby-minority-stops-primary.md)). After a restart of the witness, `status` did not say that `node recover` needs the override (`recover-never-enrolls-witness`).
 
 **Cost.** Two fields, at deployment version 5. Without a voting witness, a restored standby stops its primary until `standby suspend --allow-unreported-loss`.
 A promotion beside a restored primary waits out the lease. It needs the witness or, without one, a limit that the original has confirmed, or the override.

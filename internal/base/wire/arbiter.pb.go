@@ -71,7 +71,7 @@ func (x RestoreClaim_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreClaim_Stage.Descriptor instead.
 func (RestoreClaim_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{2, 0}
 }
 
 // ArbiterRecord says which site is the primary, and whether it may lift its lag limit.
@@ -247,12 +247,8 @@ type Arbitration struct {
 	RestoreClaim *RestoreClaim `protobuf:"bytes,9,opt,name=restore_claim,json=restoreClaim,proto3" json:"restore_claim,omitempty"`
 	// On a standby: the last claim of a restored primary beside which neither this site nor a waived lease lets the originals serve.
 	ExclusiveClaimId uint64 `protobuf:"fixed64,10,opt,name=exclusive_claim_id,json=exclusiveClaimId,proto3" json:"exclusive_claim_id,omitempty"`
-	// From deployment version 5, on a standby that has become a new instance.
-	Succession *Succession `protobuf:"bytes,11,opt,name=succession,proto3" json:"succession,omitempty"`
-	// On a primary: the SiteSummary.version of the record's standby when another instance last took its place.
-	FormerSummaryVersion uint64 `protobuf:"varint,12,opt,name=former_summary_version,json=formerSummaryVersion,proto3" json:"former_summary_version,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Arbitration) Reset() {
@@ -355,83 +351,6 @@ func (x *Arbitration) GetExclusiveClaimId() uint64 {
 	return 0
 }
 
-func (x *Arbitration) GetSuccession() *Succession {
-	if x != nil {
-		return x.Succession
-	}
-	return nil
-}
-
-func (x *Arbitration) GetFormerSummaryVersion() uint64 {
-	if x != nil {
-		return x.FormerSummaryVersion
-	}
-	return 0
-}
-
-// Succession is the proof that the predecessor of a standby's instance cannot be promoted.
-type Succession struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PredecessorId uint64                 `protobuf:"fixed64,1,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
-	// The predecessor's SiteState.summary_version. With a later one, it may have moved the shards of needed_node.
-	SummaryVersion uint64 `protobuf:"varint,2,opt,name=summary_version,json=summaryVersion,proto3" json:"summary_version,omitempty"`
-	// This node has the only replica of a shard. Zero once it has adopted the state of the new instance, which completes the proof.
-	NeededNode    uint32 `protobuf:"varint,3,opt,name=needed_node,json=neededNode,proto3" json:"needed_node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Succession) Reset() {
-	*x = Succession{}
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Succession) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Succession) ProtoMessage() {}
-
-func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
-func (*Succession) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *Succession) GetPredecessorId() uint64 {
-	if x != nil {
-		return x.PredecessorId
-	}
-	return 0
-}
-
-func (x *Succession) GetSummaryVersion() uint64 {
-	if x != nil {
-		return x.SummaryVersion
-	}
-	return 0
-}
-
-func (x *Succession) GetNeededNode() uint32 {
-	if x != nil {
-		return x.NeededNode
-	}
-	return 0
-}
-
 // RestoreClaim is the progress of a restored primary in ending the leases of the machines that it was copied from.
 type RestoreClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -445,7 +364,7 @@ type RestoreClaim struct {
 
 func (x *RestoreClaim) Reset() {
 	*x = RestoreClaim{}
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[3]
+	mi := &file_internal_base_wire_arbiter_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +376,7 @@ func (x *RestoreClaim) String() string {
 func (*RestoreClaim) ProtoMessage() {}
 
 func (x *RestoreClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[3]
+	mi := &file_internal_base_wire_arbiter_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +389,7 @@ func (x *RestoreClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreClaim.ProtoReflect.Descriptor instead.
 func (*RestoreClaim) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RestoreClaim) GetProcessIds() []uint64 {
@@ -501,15 +420,14 @@ type ArbiterVote struct {
 	Proposal *ArbiterRecord         `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
 	ClaimId  uint64                 `protobuf:"fixed64,3,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
 	// Arbitration.exclusive_claim_id.
-	ExclusiveClaimId uint64      `protobuf:"fixed64,4,opt,name=exclusive_claim_id,json=exclusiveClaimId,proto3" json:"exclusive_claim_id,omitempty"`
-	Succession       *Succession `protobuf:"bytes,5,opt,name=succession,proto3" json:"succession,omitempty"`
+	ExclusiveClaimId uint64 `protobuf:"fixed64,4,opt,name=exclusive_claim_id,json=exclusiveClaimId,proto3" json:"exclusive_claim_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ArbiterVote) Reset() {
 	*x = ArbiterVote{}
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[4]
+	mi := &file_internal_base_wire_arbiter_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +439,7 @@ func (x *ArbiterVote) String() string {
 func (*ArbiterVote) ProtoMessage() {}
 
 func (x *ArbiterVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[4]
+	mi := &file_internal_base_wire_arbiter_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +452,7 @@ func (x *ArbiterVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArbiterVote.ProtoReflect.Descriptor instead.
 func (*ArbiterVote) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArbiterVote) GetRecord() *ArbiterRecord {
@@ -565,13 +483,6 @@ func (x *ArbiterVote) GetExclusiveClaimId() uint64 {
 	return 0
 }
 
-func (x *ArbiterVote) GetSuccession() *Succession {
-	if x != nil {
-		return x.Succession
-	}
-	return nil
-}
-
 // ArbiterRequest goes from the control leader of either site to the witness.
 type ArbiterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -596,7 +507,7 @@ type ArbiterRequest struct {
 
 func (x *ArbiterRequest) Reset() {
 	*x = ArbiterRequest{}
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[5]
+	mi := &file_internal_base_wire_arbiter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +519,7 @@ func (x *ArbiterRequest) String() string {
 func (*ArbiterRequest) ProtoMessage() {}
 
 func (x *ArbiterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[5]
+	mi := &file_internal_base_wire_arbiter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +532,7 @@ func (x *ArbiterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArbiterRequest.ProtoReflect.Descriptor instead.
 func (*ArbiterRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArbiterRequest) GetVote() *ArbiterVote {
@@ -716,7 +627,7 @@ type ArbiterReply struct {
 
 func (x *ArbiterReply) Reset() {
 	*x = ArbiterReply{}
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[6]
+	mi := &file_internal_base_wire_arbiter_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +639,7 @@ func (x *ArbiterReply) String() string {
 func (*ArbiterReply) ProtoMessage() {}
 
 func (x *ArbiterReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_arbiter_proto_msgTypes[6]
+	mi := &file_internal_base_wire_arbiter_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +652,7 @@ func (x *ArbiterReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArbiterReply.ProtoReflect.Descriptor instead.
 func (*ArbiterReply) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_arbiter_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArbiterReply) GetRecord() *ArbiterRecord {
@@ -842,7 +753,7 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	" \x01(\v2\x1b.plimsoll.v1.WitnessAddressR\awitness\x12'\n" +
 	"\x0fwitness_session\x18\v \x01(\x06R\x0ewitnessSession\x12,\n" +
 	"\x12ended_promotion_id\x18\f \x01(\x04R\x10endedPromotionId\x12*\n" +
-	"\x11original_claim_id\x18\r \x01(\x06R\x0foriginalClaimId\"\x90\x05\n" +
+	"\x11original_claim_id\x18\r \x01(\x06R\x0foriginalClaimId\"\x9f\x04\n" +
 	"\vArbitration\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +
@@ -854,17 +765,7 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\x13confirmed_notice_id\x18\b \x01(\x06R\x11confirmedNoticeId\x12@\n" +
 	"\rrestore_claim\x18\t \x01(\v2\x1b.plimsoll.wire.RestoreClaimR\frestoreClaim\x12,\n" +
 	"\x12exclusive_claim_id\x18\n" +
-	" \x01(\x06R\x10exclusiveClaimId\x129\n" +
-	"\n" +
-	"succession\x18\v \x01(\v2\x19.plimsoll.wire.SuccessionR\n" +
-	"succession\x124\n" +
-	"\x16former_summary_version\x18\f \x01(\x04R\x14formerSummaryVersion\"}\n" +
-	"\n" +
-	"Succession\x12%\n" +
-	"\x0epredecessor_id\x18\x01 \x01(\x06R\rpredecessorId\x12'\n" +
-	"\x0fsummary_version\x18\x02 \x01(\x04R\x0esummaryVersion\x12\x1f\n" +
-	"\vneeded_node\x18\x03 \x01(\rR\n" +
-	"neededNode\"\xb6\x01\n" +
+	" \x01(\x06R\x10exclusiveClaimId\"\xb6\x01\n" +
 	"\fRestoreClaim\x12\x1f\n" +
 	"\vprocess_ids\x18\x01 \x03(\x06R\n" +
 	"processIds\x12\x19\n" +
@@ -873,15 +774,12 @@ const file_internal_base_wire_arbiter_proto_rawDesc = "" +
 	"\x05Stage\x12\f\n" +
 	"\bPROPOSED\x10\x00\x12\v\n" +
 	"\aREVOKED\x10\x01\x12\r\n" +
-	"\tEXCLUSIVE\x10\x02\"\x81\x02\n" +
+	"\tEXCLUSIVE\x10\x02\"\xc6\x01\n" +
 	"\vArbiterVote\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\x06record\x128\n" +
 	"\bproposal\x18\x02 \x01(\v2\x1c.plimsoll.wire.ArbiterRecordR\bproposal\x12\x19\n" +
 	"\bclaim_id\x18\x03 \x01(\x06R\aclaimId\x12,\n" +
-	"\x12exclusive_claim_id\x18\x04 \x01(\x06R\x10exclusiveClaimId\x129\n" +
-	"\n" +
-	"succession\x18\x05 \x01(\v2\x19.plimsoll.wire.SuccessionR\n" +
-	"succession\"\xe9\x02\n" +
+	"\x12exclusive_claim_id\x18\x04 \x01(\x06R\x10exclusiveClaimId\"\xe9\x02\n" +
 	"\x0eArbiterRequest\x12.\n" +
 	"\x04vote\x18\x01 \x01(\v2\x1a.plimsoll.wire.ArbiterVoteR\x04vote\x12\x1f\n" +
 	"\vleader_term\x18\x02 \x01(\x04R\n" +
@@ -927,36 +825,33 @@ func file_internal_base_wire_arbiter_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_arbiter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_arbiter_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_base_wire_arbiter_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_base_wire_arbiter_proto_goTypes = []any{
 	(RestoreClaim_Stage)(0),           // 0: plimsoll.wire.RestoreClaim.Stage
 	(*ArbiterRecord)(nil),             // 1: plimsoll.wire.ArbiterRecord
 	(*Arbitration)(nil),               // 2: plimsoll.wire.Arbitration
-	(*Succession)(nil),                // 3: plimsoll.wire.Succession
-	(*RestoreClaim)(nil),              // 4: plimsoll.wire.RestoreClaim
-	(*ArbiterVote)(nil),               // 5: plimsoll.wire.ArbiterVote
-	(*ArbiterRequest)(nil),            // 6: plimsoll.wire.ArbiterRequest
-	(*ArbiterReply)(nil),              // 7: plimsoll.wire.ArbiterReply
-	(*plimsollv1.WitnessAddress)(nil), // 8: plimsoll.v1.WitnessAddress
+	(*RestoreClaim)(nil),              // 3: plimsoll.wire.RestoreClaim
+	(*ArbiterVote)(nil),               // 4: plimsoll.wire.ArbiterVote
+	(*ArbiterRequest)(nil),            // 5: plimsoll.wire.ArbiterRequest
+	(*ArbiterReply)(nil),              // 6: plimsoll.wire.ArbiterReply
+	(*plimsollv1.WitnessAddress)(nil), // 7: plimsoll.v1.WitnessAddress
 }
 var file_internal_base_wire_arbiter_proto_depIdxs = []int32{
-	8,  // 0: plimsoll.wire.ArbiterRecord.witness:type_name -> plimsoll.v1.WitnessAddress
+	7,  // 0: plimsoll.wire.ArbiterRecord.witness:type_name -> plimsoll.v1.WitnessAddress
 	1,  // 1: plimsoll.wire.Arbitration.record:type_name -> plimsoll.wire.ArbiterRecord
 	1,  // 2: plimsoll.wire.Arbitration.proposal:type_name -> plimsoll.wire.ArbiterRecord
 	1,  // 3: plimsoll.wire.Arbitration.replaced_record:type_name -> plimsoll.wire.ArbiterRecord
-	4,  // 4: plimsoll.wire.Arbitration.restore_claim:type_name -> plimsoll.wire.RestoreClaim
-	3,  // 5: plimsoll.wire.Arbitration.succession:type_name -> plimsoll.wire.Succession
-	0,  // 6: plimsoll.wire.RestoreClaim.stage:type_name -> plimsoll.wire.RestoreClaim.Stage
-	1,  // 7: plimsoll.wire.ArbiterVote.record:type_name -> plimsoll.wire.ArbiterRecord
-	1,  // 8: plimsoll.wire.ArbiterVote.proposal:type_name -> plimsoll.wire.ArbiterRecord
-	3,  // 9: plimsoll.wire.ArbiterVote.succession:type_name -> plimsoll.wire.Succession
-	5,  // 10: plimsoll.wire.ArbiterRequest.vote:type_name -> plimsoll.wire.ArbiterVote
-	1,  // 11: plimsoll.wire.ArbiterReply.record:type_name -> plimsoll.wire.ArbiterRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 4: plimsoll.wire.Arbitration.restore_claim:type_name -> plimsoll.wire.RestoreClaim
+	0,  // 5: plimsoll.wire.RestoreClaim.stage:type_name -> plimsoll.wire.RestoreClaim.Stage
+	1,  // 6: plimsoll.wire.ArbiterVote.record:type_name -> plimsoll.wire.ArbiterRecord
+	1,  // 7: plimsoll.wire.ArbiterVote.proposal:type_name -> plimsoll.wire.ArbiterRecord
+	4,  // 8: plimsoll.wire.ArbiterRequest.vote:type_name -> plimsoll.wire.ArbiterVote
+	1,  // 9: plimsoll.wire.ArbiterReply.record:type_name -> plimsoll.wire.ArbiterRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_arbiter_proto_init() }
@@ -964,15 +859,15 @@ func file_internal_base_wire_arbiter_proto_init() {
 	if File_internal_base_wire_arbiter_proto != nil {
 		return
 	}
+	file_internal_base_wire_arbiter_proto_msgTypes[4].OneofWrappers = []any{}
 	file_internal_base_wire_arbiter_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_base_wire_arbiter_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_arbiter_proto_rawDesc), len(file_internal_base_wire_arbiter_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

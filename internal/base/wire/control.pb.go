@@ -98,8 +98,6 @@ type ControlRecord struct {
 	GivenUpNodes []uint32 `protobuf:"varint,263,rep,packed,name=given_up_nodes,json=givenUpNodes,proto3" json:"given_up_nodes,omitempty"`
 	// With recovers_quorum, from deployment version 5: the new SiteState.instance_id of a standby whose lost voters may still be running.
 	NewInstanceId uint64 `protobuf:"fixed64,264,opt,name=new_instance_id,json=newInstanceId,proto3" json:"new_instance_id,omitempty"`
-	// With new_instance_id: replaces Arbitration.succession, if it is set.
-	Succession *Succession `protobuf:"bytes,265,opt,name=succession,proto3" json:"succession,omitempty"`
 	// With cut: updates ControlSnapshot.cut_proof, and omits the shards that have not changed.
 	CutProof      *CutProof `protobuf:"bytes,480,opt,name=cut_proof,json=cutProof,proto3" json:"cut_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -211,13 +209,6 @@ func (x *ControlRecord) GetNewInstanceId() uint64 {
 		return x.NewInstanceId
 	}
 	return 0
-}
-
-func (x *ControlRecord) GetSuccession() *Succession {
-	if x != nil {
-		return x.Succession
-	}
-	return nil
 }
 
 func (x *ControlRecord) GetCutProof() *CutProof {
@@ -2373,7 +2364,7 @@ var File_internal_base_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a internal/base/wire/arbiter.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xab\x04\n" +
+	" internal/base/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a internal/base/wire/arbiter.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xef\x03\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
@@ -2385,10 +2376,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\x12&\n" +
 	"\x0emarks_recovery\x18\x84\x02 \x01(\bR\rmarksRecovery\x12%\n" +
 	"\x0egiven_up_nodes\x18\x87\x02 \x03(\rR\fgivenUpNodes\x12'\n" +
-	"\x0fnew_instance_id\x18\x88\x02 \x01(\x06R\rnewInstanceId\x12:\n" +
-	"\n" +
-	"succession\x18\x89\x02 \x01(\v2\x19.plimsoll.wire.SuccessionR\n" +
-	"succession\x125\n" +
+	"\x0fnew_instance_id\x18\x88\x02 \x01(\x06R\rnewInstanceId\x125\n" +
 	"\tcut_proof\x18\xe0\x03 \x01(\v2\x17.plimsoll.wire.CutProofR\bcutProof\"g\n" +
 	"\bCutProof\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x16\n" +
@@ -2636,62 +2624,60 @@ var file_internal_base_wire_control_proto_goTypes = []any{
 	(*ProcedureCall)(nil),                  // 22: plimsoll.wire.ProcedureCall
 	(*ProcedureReply)(nil),                 // 23: plimsoll.wire.ProcedureReply
 	(*SiteState)(nil),                      // 24: plimsoll.wire.SiteState
-	(*Succession)(nil),                     // 25: plimsoll.wire.Succession
-	(*ShardProof)(nil),                     // 26: plimsoll.wire.ShardProof
-	(*LogPosition)(nil),                    // 27: plimsoll.wire.LogPosition
-	(*Member)(nil),                         // 28: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),     // 29: plimsoll.v1.AdmissionStatus
-	(*plimsollv1.ExpiringCertificate)(nil), // 30: plimsoll.v1.ExpiringCertificate
-	(*ShardReport)(nil),                    // 31: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                   // 32: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                    // 33: plimsoll.wire.SiteSummary
-	(*Timeline)(nil),                       // 34: plimsoll.wire.Timeline
-	(Timeline_TombstoneState)(0),           // 35: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil),    // 36: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),           // 37: plimsoll.v1.Procedure
+	(*ShardProof)(nil),                     // 25: plimsoll.wire.ShardProof
+	(*LogPosition)(nil),                    // 26: plimsoll.wire.LogPosition
+	(*Member)(nil),                         // 27: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),     // 28: plimsoll.v1.AdmissionStatus
+	(*plimsollv1.ExpiringCertificate)(nil), // 29: plimsoll.v1.ExpiringCertificate
+	(*ShardReport)(nil),                    // 30: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                   // 31: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                    // 32: plimsoll.wire.SiteSummary
+	(*Timeline)(nil),                       // 33: plimsoll.wire.Timeline
+	(Timeline_TombstoneState)(0),           // 34: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil),    // 35: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),           // 36: plimsoll.v1.Procedure
 }
 var file_internal_base_wire_control_proto_depIdxs = []int32{
 	24, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	25, // 1: plimsoll.wire.ControlRecord.succession:type_name -> plimsoll.wire.Succession
-	2,  // 2: plimsoll.wire.ControlRecord.cut_proof:type_name -> plimsoll.wire.CutProof
-	26, // 3: plimsoll.wire.CutProof.proofs:type_name -> plimsoll.wire.ShardProof
-	27, // 4: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	24, // 5: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
-	2,  // 6: plimsoll.wire.ControlSnapshot.cut_proof:type_name -> plimsoll.wire.CutProof
-	0,  // 7: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
-	7,  // 8: plimsoll.wire.Heartbeat.held_snapshots:type_name -> plimsoll.wire.HeldSnapshot
-	8,  // 9: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
-	6,  // 10: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	28, // 11: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	29, // 12: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	30, // 13: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	31, // 14: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	32, // 15: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	24, // 16: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	33, // 17: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
-	32, // 18: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
-	13, // 19: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
-	28, // 20: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
-	12, // 21: plimsoll.wire.CrossSiteHeartbeat.send_stamp:type_name -> plimsoll.wire.SendStamp
-	12, // 22: plimsoll.wire.CrossSiteHeartbeat.echoed_stamp:type_name -> plimsoll.wire.SendStamp
-	28, // 23: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
-	16, // 24: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
-	17, // 25: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	6,  // 26: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	14, // 27: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
-	28, // 28: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
-	34, // 29: plimsoll.wire.LostSource.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	17, // 30: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	35, // 31: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	17, // 32: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	35, // 33: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	36, // 34: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	37, // 35: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	2,  // 1: plimsoll.wire.ControlRecord.cut_proof:type_name -> plimsoll.wire.CutProof
+	25, // 2: plimsoll.wire.CutProof.proofs:type_name -> plimsoll.wire.ShardProof
+	26, // 3: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	24, // 4: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	2,  // 5: plimsoll.wire.ControlSnapshot.cut_proof:type_name -> plimsoll.wire.CutProof
+	0,  // 6: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
+	7,  // 7: plimsoll.wire.Heartbeat.held_snapshots:type_name -> plimsoll.wire.HeldSnapshot
+	8,  // 8: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
+	6,  // 9: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
+	27, // 10: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	28, // 11: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	29, // 12: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	30, // 13: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	31, // 14: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	24, // 15: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	32, // 16: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
+	31, // 17: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
+	13, // 18: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
+	27, // 19: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
+	12, // 20: plimsoll.wire.CrossSiteHeartbeat.send_stamp:type_name -> plimsoll.wire.SendStamp
+	12, // 21: plimsoll.wire.CrossSiteHeartbeat.echoed_stamp:type_name -> plimsoll.wire.SendStamp
+	27, // 22: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	16, // 23: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
+	17, // 24: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	6,  // 25: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	14, // 26: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
+	27, // 27: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
+	33, // 28: plimsoll.wire.LostSource.abandoned_timelines:type_name -> plimsoll.wire.Timeline
+	17, // 29: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	34, // 30: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	17, // 31: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	34, // 32: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	35, // 33: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	36, // 34: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_control_proto_init() }

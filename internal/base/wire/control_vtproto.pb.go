@@ -37,7 +37,6 @@ func (m *ControlRecord) CloneVT() *ControlRecord {
 	r.ProvenTimestamp = m.ProvenTimestamp
 	r.MarksRecovery = m.MarksRecovery
 	r.NewInstanceId = m.NewInstanceId
-	r.Succession = m.Succession.CloneVT()
 	r.CutProof = m.CutProof.CloneVT()
 	if rhs := m.GivenUpNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -760,18 +759,6 @@ func (m *ControlRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1e
 		i--
 		dAtA[i] = 0x82
-	}
-	if m.Succession != nil {
-		size, err := m.Succession.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x10
-		i--
-		dAtA[i] = 0xca
 	}
 	if m.NewInstanceId != 0 {
 		i -= 8
@@ -3053,10 +3040,6 @@ func (m *ControlRecord) SizeVT() (n int) {
 	if m.NewInstanceId != 0 {
 		n += 10
 	}
-	if m.Succession != nil {
-		l = m.Succession.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.CutProof != nil {
 		l = m.CutProof.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4174,42 +4157,6 @@ func (m *ControlRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NewInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 265:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Succession", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Succession == nil {
-				m.Succession = &Succession{}
-			}
-			if err := m.Succession.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 480:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CutProof", wireType)
@@ -9744,42 +9691,6 @@ func (m *ControlRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NewInstanceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 265:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Succession", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Succession == nil {
-				m.Succession = &Succession{}
-			}
-			if err := m.Succession.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 480:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CutProof", wireType)

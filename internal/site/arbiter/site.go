@@ -18,7 +18,7 @@ func GetVote(site *wire.Arbitration) *wire.ArbiterVote {
 	if site == nil {
 		return nil
 	}
-	return &wire.ArbiterVote{Record: site.Record, Proposal: site.Proposal, ClaimId: site.ClaimId, ExclusiveClaimId: site.ExclusiveClaimId, Succession: site.Succession}
+	return &wire.ArbiterVote{Record: site.Record, Proposal: site.Proposal, ClaimId: site.ClaimId, ExclusiveClaimId: site.ExclusiveClaimId}
 }
 
 // NewSuccessor returns the record of site with change. Its generation follows that of any pending
@@ -48,11 +48,10 @@ func AreSitesArbiters(state *wire.SiteState) bool {
 }
 
 // ReplaceInstance makes state that of a new instance. The claim and the proposal stay with the old one, which may still be running.
-// If succession is nil, an earlier one stays, because it is a fact about its predecessor.
-func ReplaceInstance(state *wire.SiteState, instanceID uint64, succession *wire.Succession) {
+func ReplaceInstance(state *wire.SiteState, instanceID uint64) {
 	if state.InstanceId = instanceID; state.Arbitration != nil {
 		site := state.Arbitration
-		site.ClaimId, site.Proposal, site.RestoreClaim, site.Succession = 0, nil, nil, cmp.Or(succession, site.Succession)
+		site.ClaimId, site.Proposal, site.RestoreClaim = 0, nil, nil
 	}
 }
 

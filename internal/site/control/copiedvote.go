@@ -63,7 +63,7 @@ func (l *leader) mayUseVote() bool {
 
 // maybeProposeVoteChange does not wait for another cause of a new state.
 func (l *leader) maybeProposeVoteChange() {
-	isOutdated := l.needsNewInstance(l.state) || l.state.HasCopiedVote && !l.hasCopiedVote(l.state) || l.hasNeededNodeFollowed()
+	isOutdated := l.needsNewInstance(l.state) || l.state.HasCopiedVote && !l.hasCopiedVote(l.state)
 	if isOutdated && !l.isProposingState {
 		l.proposeState(l.state.CloneSuccessor())
 	}
@@ -72,10 +72,8 @@ func (l *leader) maybeProposeVoteChange() {
 // recordRestoredVote precedes the proposal of next, so a restored group casts no vote that passes for that of its originals.
 func (l *leader) recordRestoredVote(next *wire.SiteState) {
 	if l.needsNewInstance(next) {
-		arbiter.ReplaceInstance(next, l.env.Random()|1, l.beginSuccession())
+		arbiter.ReplaceInstance(next, l.env.Random()|1)
 		next.InstanceProcessIds = l.restore.ListRestoredProcessIDs()
-	} else if l.hasNeededNodeFollowed() {
-		next.Arbitration.Succession.NeededNode = 0
 	}
 	next.HasCopiedVote = l.hasCopiedVote(next)
 }

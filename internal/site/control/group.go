@@ -126,7 +126,7 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 			state.LastRecoveryVersion = minVersion
 		}
 		if record.NewInstanceId != 0 {
-			arbiter.ReplaceInstance(state, record.NewInstanceId, record.Succession)
+			arbiter.ReplaceInstance(state, record.NewInstanceId)
 		}
 		machine.State = state
 	}

@@ -20,9 +20,7 @@ func getMinStateVersion(current, next *wire.SiteState) uint64 {
 	endsSplit := next.IsSplit() && next.SiteProcedure.GetId() != current.SiteProcedure.GetId()
 	// A site that is superseded fences itself before any shard could find that it has been rolled back.
 	cause := next.Fence.GetCause()
-	// The needed node of a succession must ignore every later state of the predecessor.
-	beginsSuccession := next.InstanceId != current.InstanceId && next.Arbitration.GetSuccession() != nil
-	if (cause == wire.Fence_LOST_HISTORY || cause == wire.Fence_SUPERSEDED) && cause != current.Fence.GetCause() || endsSplit || beginsSuccession {
+	if (cause == wire.Fence_LOST_HISTORY || cause == wire.Fence_SUPERSEDED) && cause != current.Fence.GetCause() || endsSplit {
 		return next.Version + lostStateVersionGap
 	}
 	return sequencer.GetPromotionTerm(next)

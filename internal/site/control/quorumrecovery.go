@@ -109,9 +109,7 @@ func (a *Agent) maybeRecoverQuorum() {
 	} else {
 		record.Cut = a.progress.Cut
 		if replica.AreLostVotersMajority() && a.env.Now() >= a.recoveryOverrideExpiry {
-			if a.markCopiedVote(record); record.NewInstanceId != 0 {
-				record.Succession = a.beginSuccession()
-			}
+			a.markCopiedVote(record)
 		}
 	}
 	a.lifecycle.closeGroup()

@@ -38,7 +38,7 @@ func (a *Agent) updateRestoreCheck() {
 // isCheckedByOtherSite reports whether the other site has accepted the history of all shards, or an operator has waived that.
 func (a *Agent) isCheckedByOtherSite() bool {
 	if isStandby(a.state) {
-		// A disk that is trusted before the new instance would grant leases, and count as a needed node, for the originals' instance.
+		// A disk that is trusted before the new instance would grant leases for the originals' instance.
 		if a.hasRestoredGroup(a.state) && !slices.Contains(a.state.InstanceProcessIds, a.settings.ProcessId) {
 			return false
 		}

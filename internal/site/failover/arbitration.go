@@ -294,7 +294,6 @@ func (t *transition) maintainRecord() {
 		return
 	}
 	if t.lacksArbiterForNewStandby() {
-		t.maybeAdmitSuccessor()
 		// A proposal would stay pending, and the record's standby would accept its own replacement if it returned.
 		return
 	}

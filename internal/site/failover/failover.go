@@ -421,7 +421,6 @@ func newSuccess(format string, arguments ...any) *pb.Procedure {
 // recordRemote replicates the other site's summary and members.
 func (t *transition) recordRemote() {
 	if t.Remote != nil && !isSameSummary(t.Remote, t.state.Remote) {
-		t.maybeRecordFormerSummary()
 		t.edit().Remote = t.Remote
 	}
 	t.recordInstance()

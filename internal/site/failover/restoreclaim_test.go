@@ -51,30 +51,6 @@ func TestStandbyConfirmsRestoreClaimOnlyOnceEveryGrantorHasIt(t *testing.T) {
 	require.EqualValues(t, 77, Advance(standby.state, observation).GetArbitration().GetExclusiveClaimId())
 }
 
-func TestPrimaryAdmitsSuccessorOnlyWithCompleteProof(t *testing.T) {
-	for name, test := range map[string]struct {
-		change     func(*wire.Succession)
-		isAdmitted bool
-	}{
-		"complete":                         {func(*wire.Succession) {}, true},
-		"needed node has not followed":     {func(succession *wire.Succession) { succession.NeededNode = 3 }, false},
-		"later summary of the predecessor": {func(succession *wire.Succession) { succession.SummaryVersion-- }, false},
-		"other predecessor":                {func(succession *wire.Succession) { succession.PredecessorId++ }, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const successorID = 9
-			primary, standby := newSitesWithInstances(t)
-			succession := &wire.Succession{PredecessorId: standby.state.InstanceId, SummaryVersion: standby.state.SummaryVersion}
-			test.change(succession)
-			next := standby.state.CloneSuccessor()
-			arbiter.ReplaceInstance(next, successorID, succession)
-			standby.commitState(next)
-			primary.runBoth(time.Second)
-			require.Equal(t, test.isAdmitted, primary.state.GetArbiterRecord().StandbyInstanceId == successorID)
-		})
-	}
-}
-
 // `node recover` and a repeated promotion propose a claim, and hold no record meanwhile.
 func TestNextClaimOfRestoredPrimaryIsNoDeposition(t *testing.T) {
 	primary, standby := newSitesWithInstances(t)

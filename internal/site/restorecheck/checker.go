@@ -210,7 +210,7 @@ func (c *Checker) maybeClearReplacementMark(state *wire.SiteState) {
 		disk, _ := c.findMarks(node)
 		return disk.isMarked || !c.peers.HasAnswered(node)
 	}
-	// Beside a restored control group, it must not grant leases or count as a needed node for its predecessor, which the originals may have.
+	// Beside a restored control group, it must not grant leases in place of its predecessor, with which the originals may be promoted.
 	if state.Mode.Role.IsStandby() && c.hasUncheckedVoters(state.Control, mayBeMarked) {
 		return
 	}

@@ -58,20 +58,8 @@ func init() {
 			replacement: `&& false {`,
 		},
 		{
-			name: "A8 any host of a replica is a needed node", test: "TestRestoredStandbyIsAdmittedOnlyBesideNeededNode",
-			original: `node := kv.NodeID(shard.Nodes[0])
-		isOnlyReplica := isOnlyReplicaOn(shard, node) &&`,
-			replacement: `node := kv.NodeID(max(shard.Nodes[0], shard.Nodes[len(shard.Nodes)/2], shard.Nodes[len(shard.Nodes)-1]))
-		isOnlyReplica :=`,
-		},
-		{
 			name: "A10 deposed originals take the record back", test: "TestDeposedOriginalsNeverResume",
 			original:    `t.fenceForRestoreClaim(previous)`,
-			replacement: ``,
-		},
-		{
-			name: "A8 a successor outranks a later summary", test: "TestPrimaryAdmitsSuccessorOnlyWithCompleteProof",
-			original:    `&& t.state.Arbitration.FormerSummaryVersion <= succession.SummaryVersion`,
 			replacement: ``,
 		},
 		{

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/arbiter"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // wipeStandby returns once east has attached a new instance of west. East cannot tell whether the old one is destroyed or cut off.
@@ -58,6 +59,16 @@ func TestWitnessAdmitsNewStandbyInstance(t *testing.T) {
 	})
 }
 
+// requireAdmissionResult takes the result of a script in which east must serve beside a new instance of a standby with shape.
+// With one replica the instance's predecessor cannot be promoted, but east waits for the witness or the override all the same.
+func requireAdmissionResult(t *testing.T, shape siteShape, err error) {
+	if shape.replicaCount == 1 {
+		knownissue.RequireFailure(t, "availability at .*: site east does not serve", err)
+	} else {
+		require.NoError(t, err)
+	}
+}
+
 // East cannot tell whether the two nodes that empty ones have replaced are destroyed, or are cut off and promoted.
 // With one replica, no promotion can do without the third node.
 func TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse(t *testing.T) {
@@ -65,7 +76,7 @@ func TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse(t *testing.T) {
 		for _, hasWitness := range []bool{false, true} {
 			t.Run(fmt.Sprint(shape, " witness=", hasWitness), func(t *testing.T) {
 				t.Parallel()
-				require.NoError(t, checkScriptAlone(Options{hasWitness: hasWitness, standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
+				err := checkScriptAlone(Options{hasWitness: hasWitness, standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
 					s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
 					healWitness := s.cutLocations(east, witnessLocation)
 					instanceID := s.monitor.siteStates[west].InstanceId
@@ -81,7 +92,8 @@ func TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse(t *testing.T) {
 					s.waitForEast(p, "a record without the lost nodes, which may be granting leases", func(state *wire.SiteState) bool {
 						return state.GetArbiterRecord().StandbyInstanceId != instanceID
 					})
-				}))
+				})
+				requireAdmissionResult(t, shape, err)
 			})
 		}
 	}

@@ -153,7 +153,7 @@ func TestRestoredStandbyIsAdmittedOnlyBesideNeededNode(t *testing.T) {
 	for _, shape := range []siteShape{{3, 3}, {3, 1}} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, checkScriptAlone(Options{standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
+			requireAdmissionResult(t, shape, checkScriptAlone(Options{standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
 				s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
 				instanceID := s.monitor.siteStates[west].InstanceId
 				saveDisks(s.listMembers(west)[:2]...)()

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A standby has five nodes and one replica, and the deployment has no witness. Its three control nodes get empty disks. Nodes 7 and 8 keep the only replicas
 # of their shards, so the replaced machines could not be promoted, and east must go on serving. CONTROL=1 empties nodes 5, 6 and 7.
+# expected-failure: the deployment does not recover
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 replaced_nodes=(4 5 6)
 ! is_control_run || replaced_nodes=(5 6 7)
