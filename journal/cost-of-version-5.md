@@ -13,5 +13,7 @@ The two commits alternated. Every run was verified, and so was its recorded hist
 | c7b4894e, `--witness` | 0, 0, 0 | 19.3, 16.2, 15.9 | 105, 67, 66 | 276, 224, 207 | 144, 141, 140 |
 | 4ec7aff2, beside the next row | 1293738, 20, 0 | 2327, 26.0, 20.1 | 5014, 136, 85 | 1663, 324, 281 | 163, 147, 148 |
 | d9388cdb | 5689, 0, 0 | 95.7, 21.5, 18.2 | 1065, 114, 65 | 922, 336, 270 | 150, 150, 148 |
+| 4ec7aff2, beside the next row | 0, 0, 0 | 17.8, 16.8, 18.6 | 70, 111, 256 | 212, 344, 451 | 143, 137, 142 |
+| 1bb7d35e | 0, 0, 0 | 17.0, 17.7, 15.2 | 72, 67, 133 | 246, 233, 324 | 139, 141, 138 |
 
 The differences are within the noise. The host was busy during each first run of 4ec7aff2, and during that of d9388cdb. These runs have no TLS, so they omit the accounting per caller.
