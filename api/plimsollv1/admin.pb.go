@@ -1795,8 +1795,10 @@ type SurvivingReplica struct {
 	// The replica has every commit up to this timestamp. The end of its log may add a few more.
 	CompleteTimestamp uint64 `protobuf:"varint,4,opt,name=complete_timestamp,json=completeTimestamp,proto3" json:"complete_timestamp,omitempty"`
 	CompleteUnixMs    int64  `protobuf:"varint,5,opt,name=complete_unix_ms,json=completeUnixMs,proto3" json:"complete_unix_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The replica was created on an empty disk, and has received nothing from its group.
+	IsEmpty       bool `protobuf:"varint,6,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurvivingReplica) Reset() {
@@ -1862,6 +1864,13 @@ func (x *SurvivingReplica) GetCompleteUnixMs() int64 {
 		return x.CompleteUnixMs
 	}
 	return 0
+}
+
+func (x *SurvivingReplica) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
 }
 
 type CollectDigestsRequest struct {
@@ -2215,13 +2224,14 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0fminority_shards\x18\x01 \x03(\rR\x0eminorityShards\x12)\n" +
 	"\x10destroyed_shards\x18\x02 \x03(\rR\x0fdestroyedShards\x12#\n" +
 	"\rcontrol_group\x18\x03 \x01(\bR\fcontrolGroup\x129\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1d.plimsoll.v1.SurvivingReplicaR\breplicasJ\x04\b\x05\x10\x06\"\xce\x01\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1d.plimsoll.v1.SurvivingReplicaR\breplicasJ\x04\b\x05\x10\x06\"\xe9\x01\n" +
 	"\x10SurvivingReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ffloor_timestamp\x18\x02 \x01(\x04R\x0efloorTimestamp\x12\"\n" +
 	"\rfloor_unix_ms\x18\x03 \x01(\x03R\vfloorUnixMs\x12-\n" +
 	"\x12complete_timestamp\x18\x04 \x01(\x04R\x11completeTimestamp\x12(\n" +
-	"\x10complete_unix_ms\x18\x05 \x01(\x03R\x0ecompleteUnixMs\"5\n" +
+	"\x10complete_unix_ms\x18\x05 \x01(\x03R\x0ecompleteUnixMs\x12\x19\n" +
+	"\bis_empty\x18\x06 \x01(\bR\aisEmpty\"5\n" +
 	"\x15CollectDigestsRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"N\n" +
 	"\x16CollectDigestsResponse\x124\n" +

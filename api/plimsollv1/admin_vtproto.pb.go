@@ -526,6 +526,7 @@ func (m *SurvivingReplica) CloneVT() *SurvivingReplica {
 	r.FloorUnixMs = m.FloorUnixMs
 	r.CompleteTimestamp = m.CompleteTimestamp
 	r.CompleteUnixMs = m.CompleteUnixMs
+	r.IsEmpty = m.IsEmpty
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2448,6 +2449,16 @@ func (m *SurvivingReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsEmpty {
+		i--
+		if m.IsEmpty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CompleteUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteUnixMs))
 		i--
@@ -3312,6 +3323,9 @@ func (m *SurvivingReplica) SizeVT() (n int) {
 	}
 	if m.CompleteUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteUnixMs))
+	}
+	if m.IsEmpty {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8326,6 +8340,26 @@ func (m *SurvivingReplica) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13698,6 +13732,26 @@ func (m *SurvivingReplica) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,14 +54,14 @@ func (r *recoverCommand) fetchSurvivingReplicas(ctx context.Context, survivors [
 	}
 }
 
-// listEmptyShards returns the shards that have replicas, of which none has a timestamp.
+// listEmptyShards returns the shards that have replicas, all of which are empty.
 func listEmptyShards(replicas []*pb.SurvivingReplica) []uint32 {
-	hasRows := map[uint32]bool{}
+	hasSurvivor := map[uint32]bool{}
 	for _, replica := range replicas {
-		hasRows[replica.Shard] = hasRows[replica.Shard] || replica.CompleteTimestamp > 0
+		hasSurvivor[replica.Shard] = hasSurvivor[replica.Shard] || !replica.IsEmpty
 	}
-	maps.DeleteFunc(hasRows, func(_ uint32, isTrue bool) bool { return isTrue })
-	return slices.Sorted(maps.Keys(hasRows))
+	maps.DeleteFunc(hasSurvivor, func(_ uint32, isTrue bool) bool { return isTrue })
+	return slices.Sorted(maps.Keys(hasSurvivor))
 }
 
 // describeCutObstacle returns "" unless the tables of one of replicas have commits that the best replica of another shard clearly predates.

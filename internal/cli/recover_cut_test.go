@@ -20,3 +20,8 @@ func TestCutObstacleNeedsTablesClearlyAboveTheBestSurvivor(t *testing.T) {
 	require.Empty(t, describeCutObstacle([]*pb.SurvivingReplica{healthy, outdated, newReplica(1, 1000, 9000)}))
 	require.Empty(t, describeCutObstacle([]*pb.SurvivingReplica{healthy, newReplica(1, 1000, 8900)}), "the end of its log may close the gap")
 }
+
+func TestShardIsEmptyOnlyWithoutAnyInitializedReplica(t *testing.T) {
+	replicas := []*pb.SurvivingReplica{{Shard: 0, IsEmpty: true}, {Shard: 1, IsEmpty: true}, {Shard: 1}, {Shard: 2}}
+	require.Equal(t, []uint32{0}, listEmptyShards(replicas))
+}

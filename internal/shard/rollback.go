@@ -64,7 +64,7 @@ func (w *Worker) reportRollbackFloors() {
 		if isAwaited && r.checkpoints.isRunning {
 			continue
 		}
-		replica := &wire.RollbackFloors_Replica{Shard: uint32(r.shard)}
+		replica := &wire.RollbackFloors_Replica{Shard: uint32(r.shard), IsEmpty: r.raft.LastIndex() == 0}
 		// A stale base is replaced by that of another replica.
 		if !r.state.IsStale() {
 			floor, complete := r.state.GetRollbackFloor(), r.state.GetCompleteTimestamp()

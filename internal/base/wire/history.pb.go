@@ -1126,8 +1126,10 @@ type RollbackFloors_Replica struct {
 	// In Unix nanoseconds.
 	FloorWallTime    int64 `protobuf:"varint,4,opt,name=floor_wall_time,json=floorWallTime,proto3" json:"floor_wall_time,omitempty"`
 	CompleteWallTime int64 `protobuf:"varint,5,opt,name=complete_wall_time,json=completeWallTime,proto3" json:"complete_wall_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The replica was created on an empty disk, and has received nothing from its group.
+	IsEmpty       bool `protobuf:"varint,6,opt,name=is_empty,json=isEmpty,proto3" json:"is_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RollbackFloors_Replica) Reset() {
@@ -1193,6 +1195,13 @@ func (x *RollbackFloors_Replica) GetCompleteWallTime() int64 {
 		return x.CompleteWallTime
 	}
 	return 0
+}
+
+func (x *RollbackFloors_Replica) GetIsEmpty() bool {
+	if x != nil {
+		return x.IsEmpty
+	}
+	return false
 }
 
 var File_internal_base_wire_history_proto protoreflect.FileDescriptor
@@ -1281,16 +1290,17 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\rchecked_after\x18\x02 \x01(\x04H\x00R\fcheckedAfter\x88\x01\x01\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12,\n" +
 	"\x12has_merged_commits\x18\x04 \x01(\bR\x10hasMergedCommitsB\x10\n" +
-	"\x0e_checked_after\"\xa2\x02\n" +
+	"\x0e_checked_after\"\xbd\x02\n" +
 	"\x0eRollbackFloors\x12A\n" +
 	"\breplicas\x18\x01 \x03(\v2%.plimsoll.wire.RollbackFloors.ReplicaR\breplicas\x12\x19\n" +
-	"\bfence_id\x18\x02 \x01(\x04R\afenceId\x1a\xb1\x01\n" +
+	"\bfence_id\x18\x02 \x01(\x04R\afenceId\x1a\xcc\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12$\n" +
 	"\x0ecomplete_up_to\x18\x03 \x01(\x04R\fcompleteUpTo\x12&\n" +
 	"\x0ffloor_wall_time\x18\x04 \x01(\x03R\rfloorWallTime\x12,\n" +
-	"\x12complete_wall_time\x18\x05 \x01(\x03R\x10completeWallTime\"K\n" +
+	"\x12complete_wall_time\x18\x05 \x01(\x03R\x10completeWallTime\x12\x19\n" +
+	"\bis_empty\x18\x06 \x01(\bR\aisEmpty\"K\n" +
 	"\n" +
 	"ShardProof\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12%\n" +

@@ -310,6 +310,7 @@ func (m *RollbackFloors_Replica) CloneVT() *RollbackFloors_Replica {
 	r.CompleteUpTo = m.CompleteUpTo
 	r.FloorWallTime = m.FloorWallTime
 	r.CompleteWallTime = m.CompleteWallTime
+	r.IsEmpty = m.IsEmpty
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1162,6 +1163,16 @@ func (m *RollbackFloors_Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsEmpty {
+		i--
+		if m.IsEmpty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CompleteWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteWallTime))
 		i--
@@ -1602,6 +1613,9 @@ func (m *RollbackFloors_Replica) SizeVT() (n int) {
 	}
 	if m.CompleteWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteWallTime))
+	}
+	if m.IsEmpty {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3630,6 +3644,26 @@ func (m *RollbackFloors_Replica) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5819,6 +5853,26 @@ func (m *RollbackFloors_Replica) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEmpty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEmpty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,7 +43,7 @@ func (n *nodeView) listSurvivingReplicas() (replicas []*pb.SurvivingReplica) {
 		if isKnown && n.env.Now()-entry.receivedAt < timing.RollbackFloorsTimeout {
 			replicas = append(replicas, &pb.SurvivingReplica{
 				Shard: entry.Shard, FloorTimestamp: entry.Floor, FloorUnixMs: time.Unix(0, entry.FloorWallTime).UnixMilli(),
-				CompleteTimestamp: entry.CompleteUpTo, CompleteUnixMs: time.Unix(0, entry.CompleteWallTime).UnixMilli(),
+				CompleteTimestamp: entry.CompleteUpTo, CompleteUnixMs: time.Unix(0, entry.CompleteWallTime).UnixMilli(), IsEmpty: entry.IsEmpty,
 			})
 		}
 	}

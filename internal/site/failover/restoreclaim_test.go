@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -101,7 +100,7 @@ func TestOverrideAcceptsPartlyRestoredShardsOnlyAfterTheStandbysCheck(t *testing
 	observation.Shards.Restored.ShardCount, observation.Nodes.RestoredProcessIDs, observation.Shards.Restored.HasControlGroup = 1, []uint64{5}, true
 	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true}
 	_, _, err := Start(primary.state, request, observation)
-	require.NotContains(t, fmt.Sprint(err), "on copied or restored disks")
+	require.NoError(t, err)
 
 	observation.LinkSilence = time.Hour
 	_, _, err = Start(primary.state, request, observation)
