@@ -20,7 +20,7 @@ if ! is_control_run; then
 	run_step run_cli local pause 3
 	run_step nft "table inet $table { chain input { type filter hook input priority 0; tcp dport { $peer_port, $ports } drop; }; }"
 fi
-wait_until run_cli_in_site west promote --force --allow-fewer-replicas --site west
+run_step run_cli_in_site west promote --force --allow-fewer-replicas --site west
 wait_until send_http_request 4 /v1/keys/order/1 --fail --request PUT --data-binary cancelled
 begin_transaction "$request" >"$directory/answer" 2>&1 &
 request_pid=$!
