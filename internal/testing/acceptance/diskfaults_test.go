@@ -25,7 +25,8 @@ func (r *run) emptyDisk(node kv.NodeID) {
 func (r *run) reinitializeDisk(node kv.NodeID) {
 	r.emptyDisk(node)
 	if configured, _ := r.cluster.Config().FindNode(node); configured.JoinsLater {
-		return // The command refuses such a node.
+		r.logSkippedFault("the init of an empty disk", "the command refuses node %d, which has joins_later", node)
+		return
 	}
 	r.logStep("initializing node %d again", node)
 	r.requireNoError(r.runCommand(nil, "init", "--node", fmt.Sprint(node)))

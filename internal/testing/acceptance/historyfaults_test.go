@@ -52,6 +52,7 @@ func (r *run) restorePrimary() {
 func (r *run) recoverPrimary() {
 	nodes := r.shuffleNodes(r.primary)
 	if len(nodes) != 3 {
+		r.logSkippedFault("recover-primary", "the primary has %d nodes, expected 3", len(nodes))
 		return
 	}
 	lost := nodes[:2]

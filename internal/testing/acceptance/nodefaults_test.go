@@ -34,7 +34,12 @@ func (r *run) observeMajorityOutage(start time.Duration) {
 func (r *run) killCoordinator() { r.measureCatchUp(func() {}) }
 
 // truncateLogBehindNode makes a node catch up by a row diff, if the log's retention is small.
-func (r *run) truncateLogBehindNode() { r.measureCatchUp(r.writeBulkData) }
+func (r *run) truncateLogBehindNode() {
+	if r.options.cluster.Budgets.LogRetention == 0 {
+		r.logSkippedFault("the row diff of truncate-log", "the default log_retention holds all missed entries")
+	}
+	r.measureCatchUp(r.writeBulkData)
+}
 
 // measureCatchUp kills a node that holds prepared transactions, and restarts it after whileDown.
 func (r *run) measureCatchUp(whileDown func()) {
@@ -163,6 +168,11 @@ func (r *run) overlapFaults() {
 // changeStandbyReplicaCount changes the membership while a node of that site crashes.
 func (r *run) changeStandbyReplicaCount() {
 	count := 1 + r.random.IntN(3)
+	status, err := r.fetchSiteStatus(r.standby)
+	r.requireNoError(err)
+	if int(status.ReplicaCount) == count {
+		r.logSkippedFault("the membership change of standby-replicas", "the replica count is already %d", count)
+	}
 	r.logStep("setting the standby's replica count to %d", count)
 	r.runDuringCrash(r.standby, func() { _ = r.runCommand(nil, "site", "set-replicas", fmt.Sprint(count), "--site", r.standby) })
 	r.setReplicaCount(r.standby, count)

@@ -18,7 +18,7 @@ var (
 	firstSeed    = flag.Uint64("first-seed", 1, "seed of the first run")
 	duration     = flag.Duration("duration", 2*time.Minute, "time after which a run starts no more faults")
 	rate         = flag.Float64("rate", 1000, "operations per second that a run offers")
-	coversFaults = flag.Bool("every-fault", false, "divide the selected faults among the runs, which inject their shares first")
+	coversFaults = flag.Bool("every-fault", false, "divide the selected faults among the runs, which inject their shares first, or log SKIPPED")
 	faultPattern = flag.String("faults", "", "regular expression that selects the faults by name")
 )
 

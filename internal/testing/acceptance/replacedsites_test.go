@@ -31,6 +31,7 @@ func TestPromisesAcrossDestroyedDisks(t *testing.T) {
 func (r *run) attachEmptyStandby() {
 	// A site without any disk restarts from the configuration file, which still lists the removed nodes.
 	if len(r.removedNodes) > 0 {
+		r.logSkippedFault("attach-standby", "the configuration file lists the removed nodes %v", r.removedNodes)
 		return
 	}
 	r.logStep("attaching an empty standby")
@@ -79,4 +80,5 @@ func (r *run) commitOnOtherNode(status siteStatus, excluded kv.NodeID) {
 			return
 		}
 	}
+	r.logSkippedFault("the commit of rejoin-lost", "node %d leads the shards of all counters", excluded)
 }

@@ -91,6 +91,12 @@ func (r *run) logStep(format string, arguments ...any) {
 	r.t.Logf("%v (%s): %s", r.getTime().Round(time.Millisecond), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
 }
 
+// logSkippedFault records that the deployment does not allow a fault, or a step of one.
+func (r *run) logSkippedFault(name, reasonFormat string, arguments ...any) {
+	r.t.Helper()
+	r.logStep("SKIPPED %s: %s", name, fmt.Sprintf(reasonFormat, arguments...))
+}
+
 // repeatOperation runs a recorded operation until it succeeds.
 func (r *run) repeatOperation(start func(context.Context) *history.Operation) (operation *history.Operation) {
 	r.t.Helper()
