@@ -19,7 +19,7 @@ When the primary and A start, all running nodes have the same disks and messages
 acknowledged x above the cut, if A hears nothing either. Waiting for H reveals both. `status` and the refusal name that cause, and H.
 
 A reviewer (a model) accepted this only for a crash of the whole primary beside a dead H, and notes that the second run is an unnoticed revert, which can lose commits in other ways too.
-The same rule also stalls the cases below, if they fall between H's death and the log's first batch, which takes a twentieth of the lag limit. [One node's restart](unchecked-leader-blocks-outage-log.md) mostly does not.
+The same rule also stalls the cases below, if they fall between H's death and the log's first batch, which takes a twentieth of the lag limit. [One node's restart](unchecked-leader-blocks-outage-log.md) does after a clean stop, and mostly does not after a crash.
 The simulator shows the first, and the scenario the second. The third follows from the code: 60 seeds of the restored `TestWritesOutlastStandbyFaultAfterRecovery` did not reach it.
 
 | Case | Why the evidence at hand is not enough |

@@ -13,4 +13,8 @@ The node declines only after it has followed a leader that the other voters elec
 
 **Cost.** A restarted node gets its leaderships back only after the challenge, and so not while the link is down and the limit is enforced. It still stalls the writes if it wins an election, or has voted in each since its start.
 
-**Test.** `TestUncheckedNodeLeavesOutageLogToItsLeader`.
+**Open: a clean restart.** An independent tester (a model), on outages, showed that the fix covers only a crash. A draining leader votes for its successor, so it declines nothing after its restart.
+That vote cannot simply be ignored. The disk does not say whether a checked process cast it, or an unchecked one on a reverted disk, and the latter may have elected a leader that lacks a shipped commit.
+A remedy would store that with the vote, or have the leader report that the other voters alone were its majority. Both change a format, and no code was written for either.
+
+**Tests.** `TestUncheckedNodeLeavesOutageLogToItsLeader`. The clean restart is an expected failure in `TestWritesOutlastStoppedStandbyNodeAtPrimaryRestart`.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
@@ -150,9 +151,23 @@ func (o standbyOutage) restartBeforeOutageLogs(inject func(), restartCount int) 
 	inject()
 	leader, followers := o.splitReplicasOfFirstShard()
 	for _, m := range append([]*machine{leader}, followers...)[:restartCount] {
-		restartAfter(o.process, time.Second, m)
-		o.process.sleep(6 * time.Second)
+		o.restartMachineBeforeRebalance(m)
 	}
+}
+
+// restartCleanlyBeforeOutageLogs drains the leader of shard 0 before its restart, so its disk has a vote for its successor.
+func (o standbyOutage) restartCleanlyBeforeOutageLogs() {
+	defer o.dropMessages(isOutageLogStart)()
+	leader, _ := o.splitReplicasOfFirstShard()
+	leader.instance.loops[actor.Agent].Post(leader.instance.node.Agent.StartDraining)
+	o.process.sleep(time.Second)
+	o.restartMachineBeforeRebalance(leader)
+}
+
+// restartMachineBeforeRebalance restarts m, and returns when the leaderships are balanced.
+func (o standbyOutage) restartMachineBeforeRebalance(m *machine) {
+	restartAfter(o.process, time.Second, m)
+	o.process.sleep(6 * time.Second)
 }
 
 func TestUncheckedNodeLeavesOutageLogToItsLeader(t *testing.T) {
@@ -164,7 +179,9 @@ func TestWritesOutlastStoppedStandbyNodeAtPrimaryRestart(t *testing.T) {
 	t.Parallel()
 	for _, fault := range stoppedNodeFaults {
 		restartInTurn := func(o standbyOutage) { o.restartBeforeOutageLogs(func() {}, 2) }
-		for _, restart := range []func(standbyOutage){standbyOutage.restartPrimary, standbyOutage.restartBothSites, restartInTurn} {
+		for _, restart := range []func(standbyOutage){
+			standbyOutage.restartPrimary, standbyOutage.restartBothSites, restartInTurn, standbyOutage.restartCleanlyBeforeOutageLogs,
+		} {
 			knownissue.RequireFailure(t, "^"+writeProgressCheck+".*ROLE_STANDBY and the outage logs .id", checkSeeds(func(seed uint64) error {
 				return checkScriptAlone(Options{Seed: seed, standbyShapes: outageShapes}, func(s *simulation, p *process) {
 					o := s.newStandbyOutage(p)
