@@ -170,7 +170,7 @@ func (r *run) changeStandbyReplicaCount() {
 	count := 1 + r.random.IntN(3)
 	status, err := r.fetchSiteStatus(r.standby)
 	r.requireNoError(err)
-	if int(status.ReplicaCount) == count {
+	if status.ReplicaCount == count {
 		r.logSkippedFault("the membership change of standby-replicas", "the replica count is already %d", count)
 	}
 	r.logStep("setting the standby's replica count to %d", count)
