@@ -185,7 +185,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	}
 	isLogging := slices.ContainsFunc(selectSurvivors(replies, silentNodes), hasRoomInOutageLogs)
 	if !isLogging {
-		if err := checkCutSurvivesRemoval(ctx, config, selectSurvivors(replies, silentNodes), silentNodes, request); err != nil {
+		if err := checkRemovalOrder(ctx, config, selectSurvivors(replies, silentNodes), newRemovalOrder(request, silentNodes)); err != nil {
 			return err
 		}
 		procedure, err := RunProcedure(ctx, config, replies[index].Status.Site, suspension, nil)
@@ -214,17 +214,18 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	if isLogging {
 		return nil
 	}
-	order := &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, PrecedesRemoval: !request.Force, AllowUnreportedLoss: request.AllowUnreportedLoss}
-	return RecoverQuorums(ctx, config, order, time.Time{}, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+	return RecoverQuorums(ctx, config, newRemovalOrder(request, silentNodes), time.Time{}, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
 }
 
-// checkCutSurvivesRemoval returns a survivor's refusal to re-form the control group without silentNodes, before the lag limit is lifted.
-func checkCutSurvivesRemoval(ctx context.Context, config client.Config, survivors []Reply, silentNodes []uint32, request *plimsollv1.ProcedureRequest) error {
-	if request.Force {
-		return nil
-	}
-	// The suspension checks the override. A dry run without EndsStartWait ends no wait.
-	plan := &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, DryRun: true, PrecedesRemoval: true, AllowUnreportedLoss: true}
+// newRemovalOrder returns the order that re-forms the standby's control group without silentNodes, before request removes them.
+func newRemovalOrder(request *plimsollv1.ProcedureRequest, silentNodes []uint32) *plimsollv1.ReformGroupsRequest {
+	return &plimsollv1.ReformGroupsRequest{LostNodes: silentNodes, PrecedesRemoval: !request.Force, AllowUnreportedLoss: request.AllowUnreportedLoss}
+}
+
+// checkRemovalOrder returns a survivor's refusal of order, before the lag limit is lifted. A dry run without EndsStartWait ends no wait.
+func checkRemovalOrder(ctx context.Context, config client.Config, survivors []Reply, order *plimsollv1.ReformGroupsRequest) error {
+	plan := order.CloneVT()
+	plan.DryRun = true
 	for _, survivor := range survivors {
 		if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, plan); err != nil {
 			return err

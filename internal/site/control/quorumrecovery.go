@@ -33,6 +33,13 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	}
 	// A node that is held, or has just started, has heard nobody. The command repeats its order.
 	isStarting := a.isHeld() || a.detector.GetClock() < timing.ControlWarmUpTime
+	if isStarting && isStandby(a.state) && request.DryRun && !request.EndsStartWait {
+		// `node remove` lifts the lag limit after this answer, so it must predict the refusal of a repeated order.
+		isLost := func(node kv.NodeID) bool { return slices.Contains(request.LostNodes, uint32(node)) }
+		if err := a.checkStandbyRecovery(request, isLost); err != nil {
+			return nil, err
+		}
+	}
 	switch err := a.checkRecovery(request, response); {
 	case err != nil && !isStarting:
 		return nil, err

@@ -56,14 +56,17 @@ func (n *nodeView) listGivenUpNodes() (nodes []uint32) {
 
 func (a *Agent) checkRecovery(request *pb.ReformGroupsRequest, plan *pb.ReformGroupsResponse) error {
 	if isStandby(a.state) {
-		if request.PrecedesRemoval && a.needsControlRecovery(request.LostNodes) && a.wouldRecoveryEndCut() {
-			return fmt.Errorf("site %q cannot prove its confirmed cut without the nodes %v, so it could not be promoted until it has caught up with the primary: "+
-				"start them and repeat the command, or pass --force to give that cut up", a.state.Site, request.LostNodes)
-		}
-		isSilent := func(node kv.NodeID) bool { return !a.detector.HasAnswered(node) }
-		return failover.CheckStandbyRecoveryOrder(a.state, isSilent, request.AllowUnreportedLoss)
+		return a.checkStandbyRecovery(request, func(node kv.NodeID) bool { return !a.detector.HasAnswered(node) })
 	}
 	return a.checkPrimaryRecovery(request, plan)
+}
+
+func (a *Agent) checkStandbyRecovery(request *pb.ReformGroupsRequest, isSilent func(kv.NodeID) bool) error {
+	if request.PrecedesRemoval && a.needsControlRecovery(request.LostNodes) && a.wouldRecoveryEndCut() {
+		return fmt.Errorf("site %q cannot prove its confirmed cut without the nodes %v, so it could not be promoted until it has caught up with the primary: "+
+			"start them and repeat the command, or pass --force to give that cut up", a.state.Site, request.LostNodes)
+	}
+	return failover.CheckStandbyRecoveryOrder(a.state, isSilent, request.AllowUnreportedLoss)
 }
 
 // needsControlRecovery reports whether this node would re-form the control group without lostNodes.
