@@ -4,6 +4,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
 - [A `node remove` that lacked the override left the lag limit lifted](removal-without-override-lifts-lag-limit.md)
+- [A feed reported an expired history without having asked the other site](feed-expires-before-asking-other-site.md)
 - [A node that had missed the fence reported a lost commit through `Resolve`](paused-node-resolves-lost-commit.md)
 - [`restore --dry-run` reported damage while the backup completed or removed a base](dry-run-reports-changing-base-as-damage.md)
 - [A promotion beside a restored primary sometimes asked for the override after its claim](promotion-judges-its-own-claim.md)

@@ -78,6 +78,10 @@ func (f *fetcher) receiveReply(from kv.NodeID, reply *wire.Changes) {
 		f.selector.recordPending(from)
 	case reply.Status != wire.Changes_FOUND:
 		if reply.Status == wire.Changes_EXPIRED && !f.isRemote(from) && (f.gap == nil || reply.UpTo < f.gap.UpTo) {
+			if f.gap == nil {
+				// The other site's nodes have not been asked yet.
+				f.selector.restartTimeout()
+			}
 			f.gap = reply
 		}
 		f.selector.recordFailure(from, reply.Status, f.view.env.Now())

@@ -78,6 +78,8 @@ func (s *sourceSelector) recordPending(node kv.NodeID) {
 	}
 }
 
+func (s *sourceSelector) restartTimeout() { s.failingTickCount = 0 }
+
 func (s *sourceSelector) tick() { s.failingTickCount++ }
 
 // hasTimedOut counts ticks instead of time, because a pause of this process shows nothing about the other nodes.
