@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
@@ -28,4 +30,32 @@ func TestLargeCommitsArePacedBesideCallerAboveBaseQuota(t *testing.T) {
 	}
 	requireEqual(t, "the result below the base quota", startLargeCommits(minQuotaBytes/mediumBytes), nil)
 	knownissue.RequireFailure(t, "none of 64 large commits was paced", startLargeCommits(2*minQuotaBytes/mediumBytes))
+}
+
+func TestLargestCommitIsAdmittedInTimeBesideMediumWriters(t *testing.T) {
+	const timeout, step, clientsPerSize = 30 * time.Second, 10 * time.Millisecond, 8
+	// admitLargestCommits returns an error unless each of two consecutive largest commits is admitted within timeout.
+	// Each of mediumSizes has one caller, whose clients commit that many bytes in closed loops.
+	admitLargestCommits := func(mediumSizes ...int) error {
+		var reservation oversizedReservation
+		var callers CallerTable
+		sizes := append(slices.Repeat(mediumSizes, clientsPerSize), kv.MaxTransactionBytes)
+		startTimes, largest := make([]time.Duration, len(sizes)), len(sizes)-1
+		for now, admittedCount := step, 0; admittedCount < 2; now += step {
+			if now-startTimes[largest] > timeout {
+				return fmt.Errorf("commit %d of %d bytes was refused for %v", admittedCount+1, sizes[largest], timeout)
+			}
+			for client, byteCount := range sizes {
+				caller, priority := callers.GetCaller(fmt.Sprint(byteCount)), uint64(startTimes[client])+uint64(client+1)
+				if reservation.tryAdmitImmediately(caller, priority, byteCount, now) || reservation.tryAdmit(priority, byteCount, now) {
+					if startTimes[client] = now; client == largest {
+						admittedCount++
+					}
+				}
+			}
+		}
+		return nil
+	}
+	requireEqual(t, "the result beside one size class", admitLargestCommits(1<<20), nil)
+	knownissue.RequireFailure(t, "commit 2 of 16777216 bytes was refused for 30s", admitLargestCommits(200_000, 400_000, 1<<20))
 }

@@ -432,6 +432,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A sector lost from the log's last second dropped acknowledged entries without an error](lost-sector-drops-acknowledged-entries.md)
 - [A rolled-back control group stalled for good once a returning node had spread a higher state version from the lost history](lost-state-outranks-fence.md)
 - [A slow `Update` that scans many changing ranges misses its deadline](many-ranges-still-starve.md)
+- [A commit of 16 MiB times out beside other callers' medium commits](medium-writers-starve-largest-commit.md)
 - [Without re-replication, a membership change waited for a dead node without a limit](membership-waits-for-dead-node.md)
 - [A primary that resumes from a memory snapshot continues its incarnation with other commits, and the sites differ unnoticed](memory-snapshot-repeats-incarnation.md)
 - [The migration from deployment version 1 doubled the disk space of small shards](migration-doubles-disk-space.md)
