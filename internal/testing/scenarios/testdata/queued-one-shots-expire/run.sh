@@ -16,5 +16,12 @@ Java) build_java_probe; start_java_probe ;;
 Python) start_python_probe ;;
 Go) build_probe; "$directory/probe" "$(list_endpoints)" >"$directory/probe.log" 2>&1 & background_pid=$! ;;
 esac
+# Lost packets can silence the only node for as long, while requests with old IDs are still queued.
+if [ "$language" = Java ] && ! is_control_run; then
+	sleep 15
+	run_step run_cli local pause 1
+	sleep 3
+	run_step run_cli local resume 1
+fi
 wait_for_probe_exit
 report_success "$(get_last_line)"

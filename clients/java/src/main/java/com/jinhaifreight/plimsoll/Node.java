@@ -111,7 +111,8 @@ final class Node {
       } catch (InterruptedException interrupt) {
         Thread.currentThread().interrupt();
       } catch (TimeoutException timeout) {
-        if (current.getSilenceMillis() > maxSilenceMillis) {
+        // On this stream, a Resolve would only queue behind the commit, and its ID could be forgotten meanwhile.
+        if (current.getSilenceMillis() > maxSilenceMillis && (!request.hasCommit() || pool.getSite(false).hasResponsiveNodeBeside(this))) {
           break;
         }
       }

@@ -57,6 +57,10 @@ final class Site {
     return nodes.isEmpty();
   }
 
+  boolean hasResponsiveNodeBeside(Node excluded) {
+    return nodes.stream().anyMatch(node -> node != excluded && node.isResponsive());
+  }
+
   /** Prefers the leader of key's shard, and then any responsive node but excluded and the avoided ones. Both may be null. The site must not be empty. */
   Node selectNode(ByteString key, Node excluded) {
     Node leader = key == null || shardCount == 0 ? null : leaders.get(ShardHash.computeShard(key, shardCount));
