@@ -22,7 +22,7 @@ judged from the disks, messages and faults that the simulator sees. [Its README]
 Both [errors after a rolled-back majority](observers.md) are corrected. With the corrections applied to ac7b72b6, its seeds 100201 and 100194 pass.
 
 - A shard with an intact replica may keep its history. The standby then counts as a prefix, until the shard's log forks at the rolled-back tail or the primary fences itself.
-- A live transaction may have an entry with an unknown outcome if a copied log has its vote above the commit index.
+- A live transaction may have an entry with an unknown outcome if the entry is of the copied timeline, and a node has started from a copied log that has its vote above the commit index.
 
 ## Fragile seeds
 
@@ -32,8 +32,9 @@ Sweeps now continue up to eight times as far while an event is missing, and the 
 ## What failed on the way
 
 - **Forks were first found from the entries that a sync left in the log.** The control group commits and releases entries in one sync, so the first different entry was missed, and a later one was reported. The check now also reads the log of the previous sync.
-- **A backup on a standby counted as a holder of its entries.** In 1 of 80 seeds of `TestStandbyDiskLosses`, a restored sole voter continued below the backup of its learner. A standby may do that.
+- **A backup on a standby counted as a holder of its entries.** In 1 of 80 seeds of `TestStandbyDiskLosses`, a restored sole voter continued below the backup of its learner. A standby's group with one voter may do that.
 - **An open window after a restarted witness failed the new check.** The promotion's plan had an end. The override then enrolled the witness, and the result had none, because the record was newer than the primary's last vote. That is on the safe side, and counts as a doubt.
+- **Two new checks were weaker than the old ones,** as an independent tester (a model) found in a review. "Two quorums" missed a conflict with a replica that had caught up by snapshot. It now follows both histories to their branch, which must be an allowed fork. Scripts accepted a demand for the override after any doubt, and now also require a restart or a lifted limit.
 
 ## Still wider than the documents
 

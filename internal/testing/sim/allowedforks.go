@@ -24,8 +24,8 @@ func newAllowedForks() allowedForks {
 	return allowedForks{ranges: map[siteGroup][]indexRange{}, orderedMachines: map[*machine]bool{}, grantedTerms: map[siteGroup][]uint64{}}
 }
 
-func (f *allowedForks) contains(position entryPosition) bool {
-	return slices.ContainsFunc(f.ranges[position.siteGroup], func(r indexRange) bool { return r.first <= position.index && position.index <= r.last })
+func (f *allowedForks) overlaps(key siteGroup, indexes indexRange) bool {
+	return slices.ContainsFunc(f.ranges[key], func(r indexRange) bool { return r.first <= indexes.last && indexes.first <= r.last })
 }
 
 func (f *allowedForks) addTail(site string, state wal.GroupState) {

@@ -31,6 +31,28 @@ type entryPosition struct {
 type committedEntry struct {
 	term, previousTerm uint64
 	holders            []*diskLineage
+	// previous is nil if no disk has shown the entry before this one.
+	previous *committedEntry
+	// isSuperseded means that the group has since committed another entry at the same index.
+	isSuperseded bool
+}
+
+// isOfSupersededHistory reports whether e or an entry before it is superseded.
+func (e *committedEntry) isOfSupersededHistory() bool {
+	for e != nil && !e.isSuperseded {
+		e = e.previous
+	}
+	return e != nil
+}
+
+// findBranch returns the indexes at which the histories of two different entries at index may have branched.
+func findBranch(first, second *committedEntry, index uint64) indexRange {
+	for ; first.previousTerm != second.previousTerm; index-- {
+		if first, second = first.previous, second.previous; first == nil || second == nil {
+			return indexRange{initialLogIndex, index - 1}
+		}
+	}
+	return indexRange{index, index}
 }
 
 // diskLineage identifies a disk across crashes, until it is replaced or reverted.
@@ -106,37 +128,53 @@ func (c *committedLogs) findEntry(position entryPosition, term uint64) *committe
 	return nil
 }
 
+// mayHaveSoleStandbyVoter reports whether key is a standby's group whose placement allows a single voter.
+func (s *simulation) mayHaveSoleStandbyVoter(key siteGroup) bool {
+	state := s.monitor.siteStates[key.site]
+	if !state.GetMode().GetRole().IsStandby() {
+		return false
+	}
+	group := state.Control
+	if key.group != kv.ControlGroup {
+		group = state.Shards[key.group]
+	}
+	return slices.ContainsFunc(group.ListPossibleVoters(), func(voters []uint32) bool { return len(voters) == 1 })
+}
+
 // checkCommittedEntry allows a new branch at index only at an allowed fork, or once every disk that had the other one as committed is lost.
 func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index uint64, isFirstSync bool) {
 	c, position, term := &s.committed, entryPosition{siteGroup{m.settings.Site, state.Group}, index}, findTerm(state, index)
 	entry := c.findEntry(position, term)
 	if entry == nil {
 		entry = &committedEntry{term: term, previousTerm: findTerm(state, index-1)}
+		entry.previous = c.findEntry(entryPosition{position.siteGroup, index - 1}, entry.previousTerm)
+		for _, other := range c.entries[position] {
+			other.isSuperseded = true
+		}
 		c.entries[position] = append(c.entries[position], entry)
 	}
-	// A standby continues without the voters that it has lost, whatever the backups of its other replicas still have.
-	if isFirstSync && len(entry.holders) > 0 && !slices.ContainsFunc(entry.holders, s.isIntact) && s.monitor.siteStates[m.settings.Site].GetMode().GetRole().IsStandby() {
+	// A standby's restored sole voter continues from its own disk, whatever the backups of other replicas still have.
+	if isFirstSync && len(entry.holders) > 0 && !slices.ContainsFunc(entry.holders, s.isIntact) && s.mayHaveSoleStandbyVoter(position.siteGroup) {
+		return
+	}
+	// A backup of a lost history can return before the group's log has grown to its length.
+	if isFirstSync && !slices.ContainsFunc(entry.holders, s.isIntact) && (len(c.entries[position]) > 1 || entry.isOfSupersededHistory()) {
 		return
 	}
 	for _, other := range c.entries[position] {
-		// Entries that follow different ones have branched at a lower index.
-		if other == entry || other.previousTerm != entry.previousTerm {
-			continue
-		}
-		if isFirstSync && !slices.ContainsFunc(entry.holders, s.isIntact) {
-			// The backup is of a history that has been lost.
-			return
-		}
 		intact := slices.IndexFunc(other.holders, s.isIntact)
-		if intact < 0 {
+		if other == entry || intact < 0 {
 			continue
 		}
-		if !c.forks.contains(position) {
+		// A holder that has caught up by snapshot holds no entry at a lower branch, so every index needs this check.
+		if !c.forks.overlaps(position.siteGroup, findBranch(entry, other, index)) {
 			s.fail("two quorums", "node %d has committed entry %d of group %d in term %d, and node %d in term %d",
 				m.settings.ID, index, state.Group, term, other.holders[intact].node, other.term)
 		}
-		s.counts["entry at an allowed fork of a log"]++
-		s.faults.historyLoss.observeLogFork(position)
+		if other.previousTerm == entry.previousTerm {
+			s.counts["entry at an allowed fork of a log"]++
+			s.faults.historyLoss.observeLogFork(position)
+		}
 	}
 	entry.holders = append(entry.holders, m.disk.lineage)
 }

@@ -1,19 +1,25 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // commitTerms gives m a log of group whose committed entries have terms.
 func (s *simulation) commitTerms(m *machine, group kv.ShardID, terms ...uint64) {
-	update := wal.Update{Group: group, Reset: &wal.Reset{ReplicaID: uint64(len(terms)), Index: initialLogIndex, Term: 1}}
+	s.commitTermsAfterSnapshot(m, group, initialLogIndex, 1, terms...)
+}
+
+func (s *simulation) commitTermsAfterSnapshot(m *machine, group kv.ShardID, snapshotIndex, snapshotTerm uint64, terms ...uint64) {
+	update := wal.Update{Group: group, Reset: &wal.Reset{ReplicaID: uint64(len(terms)), Index: snapshotIndex, Term: snapshotTerm}}
 	for offset, term := range terms {
-		update.Entries = append(update.Entries, wal.Entry{Index: initialLogIndex + 1 + uint64(offset), Term: term})
+		update.Entries = append(update.Entries, wal.Entry{Index: snapshotIndex + 1 + uint64(offset), Term: term})
 		update.HardState = &wal.HardState{Term: term, Commit: update.Entries[offset].Index}
 	}
 	s.checkCommittedEntries(m)
@@ -46,6 +52,65 @@ func TestRollbackAllowsOnlyForksAtItsTails(t *testing.T) {
 			require.NoError(t, err, name)
 		} else {
 			require.ErrorContains(t, err, "two quorums", name)
+		}
+	}
+}
+
+func TestConflictAfterSnapshotNeedsAllowedForkAtItsBranch(t *testing.T) {
+	t.Parallel()
+	const group = 100
+	// The histories branch at index 3, and two intact disks have different entries at index 5.
+	for name, test := range map[string]struct {
+		allowedForks             []indexRange
+		isBranchKnown, isAllowed bool
+	}{
+		"no fork":                      {nil, false, false},
+		"fork above an unknown branch": {[]indexRange{{5, 6}}, false, false},
+		"fork below the snapshot":      {[]indexRange{{3, 3}}, false, true},
+		"no fork at a lost branch":     {nil, true, false},
+		"fork below a lost branch":     {[]indexRange{{2, 2}}, true, false},
+		"fork at a lost branch":        {[]indexRange{{3, 3}}, true, true},
+	} {
+		err := checkScript(Options{}, func(s *simulation, _ *process) {
+			s.committed.forks.ranges[siteGroup{east, group}] = test.allowedForks
+			if lost := s.machines[0]; test.isBranchKnown {
+				s.commitTerms(lost, group, 2, 2, 2, 2)
+				lost.disk.lineage = nil
+			}
+			s.commitTermsAfterSnapshot(s.machines[1], group, 4, 2, 2)
+			s.commitTerms(s.machines[2], group, 2, 3, 3, 3)
+			panic(endOfScript)
+		})
+		if test.isAllowed {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorContains(t, err, "two quorums", name)
+		}
+	}
+}
+
+func TestOnlySoleStandbyVoterMayContinueBelowBackup(t *testing.T) {
+	t.Parallel()
+	for _, voters := range [][]uint32{{1}, {1, 2, 3}} {
+		err := checkScript(Options{standbyShapes: []siteShape{{3, 3}}}, func(s *simulation, _ *process) {
+			// No actor uses this group.
+			group, machines := kv.ShardID(s.scenario.deployment.ShardCount), s.listMachines(west)
+			s.monitor.siteStates[west] = &wire.SiteState{
+				Mode:    &wire.Mode{Role: wire.Role_ROLE_STANDBY},
+				Shards:  slices.Repeat([]*wire.Placement{{Nodes: voters}}, int(group)+1),
+				Control: &wire.Placement{Nodes: voters},
+			}
+			s.commitTerms(machines[0], group, 2, 2)
+			// The disk returns as a backup.
+			machines[0].disk.lineage = nil
+			s.checkCommittedEntries(machines[0])
+			s.commitTerms(machines[1], group, 2, 3)
+			panic(endOfScript)
+		})
+		if len(voters) == 1 {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "two quorums")
 		}
 	}
 }

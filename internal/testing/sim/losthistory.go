@@ -65,7 +65,7 @@ type historyLoss struct {
 	endAbsence func()
 	// rolledBackLogs are the logs with which that majority has started.
 	rolledBackLogs []*memlog.Log
-	// copiedLogs are those of all backups.
+	// copiedLogs are the logs with which a whole restored or rolled-back site has started.
 	copiedLogs []*memlog.Log
 	// undecidedShards have shipped epochs from after the copy, and lose them only if the rolled-back majority wins an election.
 	undecidedShards []kv.ShardID
@@ -209,11 +209,13 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 		}
 		loss.hasShippedSinceCopy = loss.hasShippedSinceCopy || received > shippedAtCopy[shard]
 	}
-	for _, backup := range backups {
-		loss.copiedLogs = append(loss.copiedLogs, backup.Clone())
-	}
 	if kind.name != reinitializationKindName && kind.name != recoveryKindName {
 		loss.commonEnd = cutAtCopy
+		if !hasThirdNode {
+			for _, backup := range backups {
+				loss.copiedLogs = append(loss.copiedLogs, backup.Clone())
+			}
+		}
 	}
 	if !hasThirdNode {
 		loss.uncopied = slices.Clone(s.history.transactionOrder[countAtCopy:])

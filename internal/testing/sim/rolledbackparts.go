@@ -61,11 +61,15 @@ func (s *simulation) countRolledBackLogsWithout(t *transaction, marker []byte, c
 	return logCount
 }
 
-// hasUncertainCopiedVote reports whether entry claims no loss, and a copied log has the vote with marker above its commit index.
+// hasUncertainCopiedVote reports whether entry is of the copied timeline and claims no loss, and a node has started
+// from a copied log that has the vote with marker above its commit index.
 // The original history may have committed that vote after the copy, so P8 allows the entry beside the live marker.
 func (s *simulation) hasUncertainCopiedVote(entry *pb.LostTransaction, marker []byte) bool {
-	shard := kv.ShardOfKey(marker, s.scenario.deployment.ShardCount)
-	return entry.OutcomeUnknown && !entry.Complete && slices.ContainsFunc(s.faults.historyLoss.copiedLogs, func(log *memlog.Log) bool {
+	if !entry.OutcomeUnknown || entry.Complete || entry.Timeline != s.monitor.timelineOrder[0].getID() {
+		return false
+	}
+	loss, shard := s.faults.historyLoss, kv.ShardOfKey(marker, s.scenario.deployment.ShardCount)
+	return slices.ContainsFunc(slices.Concat(loss.copiedLogs, loss.rolledBackLogs), func(log *memlog.Log) bool {
 		state, _ := log.GetGroup(shard)
 		records, _ := s.readRecords(log, shard, state.HardState.Commit+1)
 		return containsKey(records, marker)

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,7 +75,9 @@ func (s *simulation) mayPromotionNeedOverride(site string) bool {
 	if s.witness != nil {
 		return s.witness.instance == nil || s.witness.startCount > 1
 	}
-	return s.monitor.siteContact.doubt != "" || !s.monitor.siteContact.sites[site].leader.isRunning()
+	hasRestarted := slices.ContainsFunc(s.listMachines(site), func(m *machine) bool { return m.startCount > 1 })
+	hasDoubt := s.monitor.siteContact.doubt != "" || !s.monitor.siteContact.sites[site].leader.isRunning()
+	return hasDoubt && (hasRestarted || s.monitor.siteStates[site].GetArbiterRecord().GetIsLimitLifted())
 }
 
 // runExactRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
