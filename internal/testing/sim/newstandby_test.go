@@ -59,15 +59,9 @@ func TestWitnessAdmitsNewStandbyInstance(t *testing.T) {
 	})
 }
 
-// requireAdmissionResult takes the result of a script in which east must serve beside a new instance of a standby with shape.
-// With one replica the instance's predecessor cannot be promoted, but east waits for the witness or the override all the same.
-func requireAdmissionResult(t *testing.T, shape siteShape, err error) {
-	if shape.replicaCount == 1 {
-		knownissue.RequireFailure(t, "availability at .*: site east does not serve", err)
-	} else {
-		require.NoError(t, err)
-	}
-}
+// awaitedAdmissionPattern is the failure beside a new instance of a standby with one replica.
+// Its predecessor cannot be promoted, but east waits for the witness or the override all the same.
+const awaitedAdmissionPattern = "availability at .*: site east does not serve"
 
 // East cannot tell whether the two nodes that empty ones have replaced are destroyed, or are cut off and promoted.
 // With one replica, no promotion can do without the third node.
@@ -93,7 +87,11 @@ func TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse(t *testing.T) {
 						return state.GetArbiterRecord().StandbyInstanceId != instanceID
 					})
 				})
-				requireAdmissionResult(t, shape, err)
+				if shape.replicaCount == 1 {
+					knownissue.RequireFailure(t, awaitedAdmissionPattern, err)
+				} else {
+					require.NoError(t, err)
+				}
 			})
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // copyStoppedSite stops site. restore starts it from copies that lack no commit, and whose originals it cannot tell from running ones.
@@ -153,7 +154,7 @@ func TestRestoredStandbyIsAdmittedOnlyBesideNeededNode(t *testing.T) {
 	for _, shape := range []siteShape{{3, 3}, {3, 1}} {
 		t.Run(fmt.Sprint(shape), func(t *testing.T) {
 			t.Parallel()
-			requireAdmissionResult(t, shape, checkScriptAlone(Options{standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
+			err := checkScriptAlone(Options{standbyShapes: []siteShape{shape}}, func(s *simulation, p *process) {
 				s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
 				instanceID := s.monitor.siteStates[west].InstanceId
 				saveDisks(s.listMembers(west)[:2]...)()
@@ -164,7 +165,12 @@ func TestRestoredStandbyIsAdmittedOnlyBesideNeededNode(t *testing.T) {
 				if s.requireService(p, east); s.monitor.siteStates[east].GetArbiterRecord().StandbyInstanceId == instanceID {
 					s.fail("A8 new instance", "the record still names the instance %x, whose control group may be granting leases", instanceID)
 				}
-			}))
+			})
+			if shape.replicaCount == 1 {
+				knownissue.RequireFailure(t, awaitedAdmissionPattern, err)
+			} else {
+				require.NoError(t, err)
+			}
 		})
 	}
 }
