@@ -79,6 +79,7 @@ start_cluster() {
 		--standby-hosts "$(format_hosts $2)" --standby-replicas "${STANDBY_REPLICAS:-1}" "${flags[@]}" \
 		--shards "${SHARDS:-4}" --no-tls --allow-insecure --data-root "$cluster/data"
 	run_step sed -i 's/^memory = .*/memory = "256MiB"/' "$cluster/plimsoll.toml"
+	[ -z "${FAULT_CONTROLS:-}" ] || run_step sed -i "s/^fault_controls = .*/fault_controls = true/" "$cluster/plimsoll.toml"
 	create_machines $1 $2 $witness
 	set_groups "$1 $2 $witness"
 	for node in $1 $2; do run_step run_cli_on $node init --node $node; done
