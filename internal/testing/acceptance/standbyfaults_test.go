@@ -2,7 +2,6 @@ package acceptance
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -78,14 +77,12 @@ func (r *run) probeSnapshot(cause string) {
 
 // recoverStandbyQuorums empties all but intactCount of the standby's disks, and crashes a node during the copies.
 func (r *run) recoverStandbyQuorums(intactCount int) {
-	nodes := r.shuffleNodes(r.standby)
-	keepsVote := r.hasOnlyStandbyReplica(nodes[:intactCount])
-	nodes = nodes[intactCount:]
+	nodes := r.shuffleNodes(r.standby)[intactCount:]
 	r.requireNoError(r.cluster.Kill(nodes...))
 	for _, node := range nodes {
 		r.emptyDisk(node)
 	}
-	if !keepsVote && !r.hasWitness {
+	if !r.hasWitness {
 		// The site has lost its vote, and no witness admits the new instance.
 		r.repeatCommand(nil, "standby", "suspend", "--site", r.primary, "--allow-unreported-loss")
 		defer r.resumeStandby()
@@ -94,18 +91,6 @@ func (r *run) recoverStandbyQuorums(intactCount int) {
 	r.hold()
 	r.runDuringCrash(r.standby, func() {})
 	r.waitForStandby()
-}
-
-// hasOnlyStandbyReplica reports whether one of nodes has the only replica of a shard, so that the others could not be promoted without it.
-func (r *run) hasOnlyStandbyReplica(nodes []kv.NodeID) bool {
-	status, err := r.fetchSiteStatus(r.standby)
-	r.requireNoError(err)
-	for _, shard := range status.Shards {
-		if status.ReplicaCount == 1 && len(shard.Voters) == 1 && slices.Contains(nodes, shard.Voters[0]) {
-			return true
-		}
-	}
-	return false
 }
 
 // resumeStandby returns once the standby knows that the lag limit is in force, and so can be promoted without the override.
