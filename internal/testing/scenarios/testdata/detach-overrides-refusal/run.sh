@@ -8,6 +8,8 @@ write_to_west() { run_cli --endpoints "$(get_address 4 client_address)" put --ti
 
 run_step run_cli local up --shards 2 --memory 256MiB --standby-replicas 3 --witness --auto-failover-delay 5s
 run_step run_cli put order/1 accepted
+# A detachment keeps only the commits up to the common cut live.
+wait_until has_value order/1 accepted --standby
 wait_until is_armed
 lost_address=$(get_address 3 client_address)
 run_step run_cli local kill east
@@ -19,6 +21,7 @@ detach_site east --lost 3 --allow-unreported-loss --allow-fewer-replicas
 if ! is_detached_site_writable; then
 	check_step "the detached site is read-only, and the standby has not taken over" poll_until 60 write_to_west
 	check_step "the detached site serves no read" poll_until 60 run_detached_cli get --timeout 3s order/1
+	[ "$(get_last_line)" = accepted ] || report_failure "order/1 is $(get_last_line) in the detached site"
 	require_read_only ""
 	report_success "the standby has taken over, and the detached site is read-only"
 fi
