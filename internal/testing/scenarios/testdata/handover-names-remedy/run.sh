@@ -2,20 +2,12 @@
 # The link fails right after a switchover's handover offer. The operator runs the commands that `switchover` and `status` name.
 # CONTROL=1 leaves out the link failure.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$script_directory/../lib/handover.sh" || exit 2
 
 remedy='`plimsoll promote --force --site west` and `plimsoll standby suspend --site west`'
-is_in_status() { run_cli status | grep -qF "$1"; }
 
-run_step run_cli local up --memory 512MiB --shards 4 --standby-replicas 3
-# The delay makes the round trip after the offer long enough for the next commands.
-run_step run_cli local link --delay 300ms
-run_step run_cli put order/1 accepted
-sleep 2
-"$binary" --dir "$cluster" switchover --site east >"$directory/switchover.log" 2>&1 &
-background_pid=$!
-wait_until is_in_status 'has offered the primary role'
+interrupt_handover
 if ! is_control_run; then
-	run_step run_cli local link --cut
 	check_step "switchover names no remedy" poll_until 10 grep -qF "$remedy" "$directory/switchover.log"
 	check_step "status names no remedy" is_in_status "$remedy"
 	check_step "the promotion fails" run_cli promote --force --site west
