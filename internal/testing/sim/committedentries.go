@@ -35,6 +35,10 @@ type committedEntry struct {
 	previous *committedEntry
 	// isSuperseded means that the group has since committed another entry at the same index.
 	isSuperseded bool
+	// hasReturned means that a backup has shown the entry again after the loss of all its holders.
+	hasReturned bool
+	// standbyDisks had a replica of the group when a standby first committed the entry. A disk that had not synced yet is nil.
+	standbyDisks []*diskLineage
 }
 
 // isOfSupersededHistory reports whether e or an entry before it is superseded.
@@ -141,12 +145,36 @@ func (s *simulation) mayHaveSoleStandbyVoter(key siteGroup) bool {
 	return slices.ContainsFunc(group.ListPossibleVoters(), func(voters []uint32) bool { return len(voters) == 1 })
 }
 
+// listStandbyDisks returns the disks with a replica of key, or nil unless its site is the standby.
+func (s *simulation) listStandbyDisks(key siteGroup) (disks []*diskLineage) {
+	if !s.monitor.siteStates[key.site].GetMode().GetRole().IsStandby() {
+		return nil
+	}
+	for _, m := range s.listMachines(key.site) {
+		if _, hasReplica := m.disk.GetGroup(key.group); hasReplica {
+			disks = append(disks, m.disk.lineage)
+		}
+	}
+	return disks
+}
+
+// hasStandbyLostQuorum reports whether site is still the standby that has committed entry, and no majority of the group's disks of that time is intact.
+func (s *simulation) hasStandbyLostQuorum(site string, entry *committedEntry) bool {
+	intactCount := 0
+	for _, lineage := range entry.standbyDisks {
+		if lineage != nil && s.isIntact(lineage) {
+			intactCount++
+		}
+	}
+	return len(entry.standbyDisks) > 0 && intactCount <= len(entry.standbyDisks)/2 && s.monitor.siteStates[site].GetMode().GetRole().IsStandby()
+}
+
 // checkCommittedEntry allows a new branch at index only at an allowed fork, or once every disk that had the other one as committed is lost.
 func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index uint64, isFirstSync bool) {
 	c, position, term := &s.committed, entryPosition{siteGroup{m.settings.Site, state.Group}, index}, findTerm(state, index)
 	entry := c.findEntry(position, term)
 	if entry == nil {
-		entry = &committedEntry{term: term, previousTerm: findTerm(state, index-1)}
+		entry = &committedEntry{term: term, previousTerm: findTerm(state, index-1), standbyDisks: s.listStandbyDisks(position.siteGroup)}
 		entry.previous = c.findEntry(entryPosition{position.siteGroup, index - 1}, entry.previousTerm)
 		for _, other := range c.entries[position] {
 			other.isSuperseded = true
@@ -159,9 +187,14 @@ func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index
 	}
 	// A backup of a lost history can return before the group's log has grown to its length.
 	if isFirstSync && !slices.ContainsFunc(entry.holders, s.isIntact) && (len(c.entries[position]) > 1 || entry.isOfSupersededHistory()) {
+		entry.hasReturned = entry.hasReturned || len(entry.holders) > 0
 		return
 	}
 	for _, other := range c.entries[position] {
+		// A standby's restored majority can continue the history of a backup. The other replicas have only copies, and are rebuilt.
+		if other != entry && entry.hasReturned && s.hasStandbyLostQuorum(position.site, other) {
+			other.holders = nil
+		}
 		intact := slices.IndexFunc(other.holders, s.isIntact)
 		if other == entry || intact < 0 {
 			continue

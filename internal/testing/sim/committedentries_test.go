@@ -114,3 +114,42 @@ func TestOnlySoleStandbyVoterMayContinueBelowBackup(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRestoredStandbyMajorityMayContinueReturnedHistory(t *testing.T) {
+	t.Parallel()
+	const standby, primary = wire.Role_ROLE_STANDBY, wire.Role_ROLE_PRIMARY
+	for name, test := range map[string]struct {
+		commitRole, replayRole                 wire.Role
+		hasReturned, isMajorityLost, isAllowed bool
+	}{
+		"restored majority":      {standby, standby, true, true, true},
+		"restored minority":      {standby, standby, true, false, false},
+		"history without backup": {standby, standby, false, true, false},
+		"commit of a primary":    {primary, standby, true, true, false},
+		"replay on a primary":    {standby, primary, true, true, false},
+	} {
+		err := checkScript(Options{standbyShapes: []siteShape{{3, 3}}}, func(s *simulation, _ *process) {
+			// No actor uses this group.
+			group, machines := kv.ShardID(s.scenario.deployment.ShardCount), s.listMachines(west)
+			placement, mode := &wire.Placement{Nodes: []uint32{1, 2, 3}}, &wire.Mode{Role: test.commitRole}
+			s.monitor.siteStates[west] = &wire.SiteState{Mode: mode, Shards: slices.Repeat([]*wire.Placement{placement}, int(group)+1), Control: placement}
+			s.commitTerms(machines[0], group, 2, 2)
+			machines[0].disk.lineage = nil
+			s.commitTerms(machines[2], group, 2)
+			s.commitTerms(machines[1], group, 2, 3)
+			if mode.Role = test.replayRole; test.hasReturned {
+				s.checkCommittedEntries(machines[0])
+			}
+			if test.isMajorityLost {
+				machines[2].disk.lineage = nil
+			}
+			s.commitTerms(machines[2], group, 2, 2)
+			panic(endOfScript)
+		})
+		if test.isAllowed {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorContains(t, err, "two quorums", name)
+		}
+	}
+}
