@@ -140,9 +140,13 @@ func TestPromotionWaitsForLeaseOfAnotherNode(t *testing.T) {
 	})
 }
 
+func (m *machine) isControlLeader() bool {
+	return m.instance != nil && m.instance.node.Agent.GetStatus().ControlLeader == uint32(m.settings.ID)
+}
+
 func (s *simulation) findControlLeader(site string) *machine {
 	for _, m := range s.listMachines(site) {
-		if m.instance != nil && m.instance.node.Agent.GetStatus().ControlLeader == uint32(m.settings.ID) {
+		if m.isControlLeader() {
 			return m
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +26,12 @@ func newSwitchover() *pb.ProcedureRequest {
 func (s *simulation) cutWitnessExceptFollower(site string) (heal func()) {
 	members := s.listMembers(site)
 	spared := members[0]
-	if spared == s.findControlLeader(site) {
+	// A new primary holds an election, during which the previous leader counts.
+	leader := s.monitor.siteContact.sites[site].leader.machine
+	if slices.ContainsFunc(members, (*machine).isControlLeader) {
+		leader = s.findControlLeader(site)
+	}
+	if spared == leader {
 		spared = members[len(members)-1]
 	}
 	return s.cutWitnessLinks(func(m *machine) bool { return m.settings.Site == site && m != spared })
