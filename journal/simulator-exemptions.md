@@ -16,6 +16,8 @@ judged from the disks, messages and faults that the simulator sees. [Its README]
 | Disk losses of a standby | An expired feed after a change of roles | Deleted. Those for retractions and incomplete entries were gone already. | No failure in the sweeps |
 | A resumed primary's transactions | A standby that compares no digests | The vectors of the lost interval arrive late | That mutant fails 16 of the 18 runs of three scripts. It passed all before. |
 | Half-committed transactions | A rolled-back log that has the commit record, or a prepare that compression hides | Decompressed logs without that record | `TestRolledBackLogExcusesOnlyPartThatItCannotCommit`. None of 500 seeds of a rolled-back majority needed the exemption. |
+| Entries that `reconcile apply --all` skips for a range read | Whatever the product's read marks cover | The range's hash tag or shared prefix, which the checker computes | A range mark that covers its whole shard fails `TestReconciliationApply` at seeds 1022, 1052 and 1059, which passed before. |
+| The override for a restored primary without a witness | Any after a notice of the standby | Also an election, a restart or a gap in the standby's heartbeats | No deliberate fault was caught: a needless notice passed 32 seeds, because each override also had a real gap. |
 
 ## Errors of the checker
 

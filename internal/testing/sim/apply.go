@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -215,15 +216,37 @@ func (s *simulation) findReadKeys(final finalState) (isRead, isMarked map[string
 			ranges = append(ranges, kv.Range{Start: keys.Start, End: keys.End})
 		}
 	}
-	shardCount := len(s.monitor.siteStates[east].Shards)
 	for _, entry := range s.decodeEntries(final) {
 		for _, mutation := range entry.Mutations {
-			key, shard, marks := string(mutation.Key), kv.ShardOfKey(mutation.Key, shardCount), kv.ListReadMarks(mutation.Key, shardCount)
+			key := string(mutation.Key)
 			isRead[key] = isRead[key] || slices.ContainsFunc(ranges, func(keys kv.Range) bool { return keys.Contains(mutation.Key) })
-			isMarked[key] = isRead[key] || slices.ContainsFunc(ranges, func(keys kv.Range) bool { return slices.Contains(marks, kv.NewRangeReadMark(keys, shard, shardCount)) })
+			isMarked[key] = isRead[key] || slices.ContainsFunc(ranges, func(keys kv.Range) bool { return mayCountAsRead(key, keys) })
 		}
 	}
 	return isRead, isMarked
+}
+
+// hashTagPattern matches a key up to the end of its hash tag, which is the submatch.
+var hashTagPattern = regexp.MustCompile(`^[^{]*\{([^}]*)\}`)
+
+// mayCountAsRead reports whether a read of keys may block an entry that writes key. A range counts by its hash tag
+// if it has only one, and otherwise by the first 12, 4 or 0 bytes that all its keys share. It uses no code of the read marks.
+func mayCountAsRead(key string, keys kv.Range) bool {
+	start := string(keys.Start)
+	isShared := func(prefix string) bool {
+		end := kv.PrefixRange([]byte(prefix)).End
+		return len(end) == 0 || len(keys.End) > 0 && bytes.Compare(keys.End, end) <= 0
+	}
+	if rangeMatch := hashTagPattern.FindStringSubmatch(start); rangeMatch != nil && isShared(rangeMatch[0]) {
+		keyMatch := hashTagPattern.FindStringSubmatch(key)
+		return keyMatch != nil && keyMatch[1] == rangeMatch[1]
+	}
+	for _, length := range []int{12, 4} {
+		if len(start) >= length && isShared(start[:length]) {
+			return strings.HasPrefix(key, start[:length])
+		}
+	}
+	return true
 }
 
 // checkEntryStates fails if an entry was applied that had to be skipped. It returns an error if one is pending without a reason.

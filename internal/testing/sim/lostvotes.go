@@ -17,8 +17,11 @@ type lostVoteEvidence struct {
 	// witnessProcess has answered last, with witnessSession.
 	witnessProcess *instance
 	witnessSession uint64
-	// cutTime is when the cut has last risen beside a primary with its own disks, and noticeTime when the standby has last had a gap in its leadership.
-	cutTime, noticeTime time.Duration
+	// cutTime is when the cut has last risen beside a primary with its own disks.
+	cutTime time.Duration
+	// gapTime is when the messages have last shown a gap in the standby's leadership, and noticeTime when the standby has last reported one.
+	// The override needs both, so a notice without a cause excuses nothing.
+	gapTime, noticeTime time.Duration
 }
 
 func (s *simulation) observeWitnessSession(from *machine, session uint64) {
@@ -82,6 +85,6 @@ func (s *simulation) needsOverrideForRestoredPrimary(state *wire.SiteState) bool
 	case record.HasEnrolledWitness():
 		return !s.mayWitnessVote(state)
 	default:
-		return record.GetIsLimitLifted() || evidence.noticeTime > evidence.cutTime-noticeConfirmationTime
+		return record.GetIsLimitLifted() || min(evidence.gapTime, evidence.noticeTime) > evidence.cutTime-noticeConfirmationTime
 	}
 }

@@ -76,6 +76,7 @@ func (s *simulation) recordReplacedDisk() {
 
 func (s *simulation) recordLeadershipGap(site string) {
 	if s.monitor.siteStates[site].GetMode().GetRole().IsStandby() {
+		s.monitor.arbitration.lostVotes.gapTime = s.now
 		s.recordLimitDoubt("the standby has restarted or elected a control leader")
 	}
 }
