@@ -3,7 +3,6 @@
 # CONTROL=1 starts that node before the detachment.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$(dirname "$0")/../lib/detach.sh" || exit 2
-has_status_text() { run_cli status | grep -q "$1"; }
 run_step run_cli local up --shards 4 --memory 384MiB --standby-replicas 3
 run_step run_cli put order/1 accepted
 run_step run_cli promote --force

@@ -3,11 +3,11 @@
 # when that link returns. CONTROL=1 leaves out the promotion.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 is_east_fenced() { run_cli status | grep -q 'Site east: fenced'; }
-is_witness_voting() { [ "$(run_cli status | grep -c ', voting,')" = 2 ]; }
 
 run_step run_cli local up --memory 256MiB --shards 4 --witness --standby-replicas 3
 wait_until run_cli status --check
-wait_until is_witness_voting
+wait_until is_witness_voting east
+wait_until is_witness_voting west
 run_step run_cli standby suspend
 run_step run_cli local link --cut
 sleep 1

@@ -4,7 +4,6 @@
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/upgrade.sh" || exit 2
 cli_timeout_seconds=60
-is_witness_voting() { is_site_matching "$1" '.witness.reachable and .witness.enrolled'; }
 has_witness_warning() { [[ $(run_cli status 2>&1) = *"witness with an older binary"* ]]; }
 
 start_previous_cluster --witness --primary-nodes 1 --standby-nodes 1

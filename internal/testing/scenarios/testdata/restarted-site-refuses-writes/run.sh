@@ -4,12 +4,11 @@
 # expected-failure: has accepted no write
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
-is_witness_voting() { run_cli status | grep 'Witness.*, voting'; }
 
 run_step run_cli local up --shards 4 --memory 400MiB --standby-nodes 1 --witness --lag-limit 5m
 run_step run_cli put order/1 accepted
 wait_until run_cli verify
-wait_until is_witness_voting
+wait_until is_witness_voting east
 run_step run_cli local link --cut
 run_step run_cli local restart 1 2 $(is_control_run || echo 3)
 wait_until has_value order/1 accepted

@@ -25,6 +25,7 @@ run_step put_row shipment/1 shipped
 timestamp=$(get_last_line)
 if ! is_control_run; then
 	run_step run_cli local kill west
+	wait_until has_status_text 'has been silent'
 	run_step run_cli promote --force --site east --allow-unreported-loss
 fi
 run_step put_row shipment/2 booked

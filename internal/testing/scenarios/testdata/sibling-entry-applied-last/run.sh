@@ -5,7 +5,6 @@
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 kept=west abandoned=east
 ! is_control_run || kept=east abandoned=west
-has_status_text() { run_cli status | grep -q "$1"; }
 get_entry_id() { run_cli reconcile export 2>/dev/null | jq --raw-output --arg value "$1" 'select(.mutations[0].value == $value) | .id'; }
 put_abandoned_rows() {
 	run_step run_cli put order/1 first

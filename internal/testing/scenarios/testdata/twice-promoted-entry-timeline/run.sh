@@ -2,7 +2,6 @@
 # "west" is promoted twice without a rejoin, and both of its timelines are abandoned. The entry of a commit on
 # the first must name that timeline. CONTROL=1 leaves out the second promotion of "west".
 source "$(dirname "$0")/../lib/common.sh" || exit 2
-has_status_text() { run_cli status | grep -q "$1"; }
 has_two_fenced_sites() { [ "$(run_cli status | grep -c 'both sites started a timeline')" = 2 ]; }
 
 run_step run_cli local up --shards 2 --memory 512MiB --primary-nodes 1 --standby-nodes 1

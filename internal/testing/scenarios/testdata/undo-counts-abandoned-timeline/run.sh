@@ -3,7 +3,6 @@
 # which abandons that timeline. The operator undoes the deletion. With CONTROL=1, west writes another row.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$script_directory/../lib/lost_backup_commit.sh" || exit 2
-has_status_text() { run_cli status | grep "$1"; }
 run_undo() { run_cli undo --without-standby "$location" --prefix shipment/ --from "$window_start" --to "$window_end" "$@"; }
 
 run_step run_cli local up --shards 1 --primary-nodes 1 --standby-nodes 1 --memory 512MiB

@@ -4,7 +4,6 @@
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$(dirname "$0")/../lib/disk_snapshots.sh" || exit 2
 source "$(dirname "$0")/../lib/upgrade.sh" || exit 2
-has_status_text() { run_cli status | grep "$1"; }
 set_west_faults() { run_step send_http_request 2 /debug/faults --fail --request PUT --data "$1"; }
 book_berths() { for index in {1..6}; do wait_until run_cli txn "if-value berth/{$index} free" "put berth/{$index} $1" "add bookings/{$index} 1"; done; }
 
@@ -15,7 +14,7 @@ wait_until run_cli put marker first
 ! is_control_run || finalize_upgrade
 for index in {1..6}; do run_step run_cli txn "put berth/{$index} free" "put bookings/{$index} 0"; done
 wait_until run_cli verify
-wait_until has_status_text 'Witness.*, voting'
+wait_until is_witness_voting east
 sleep 2
 run_step run_cli standby suspend --node 2
 set_west_faults '{"stream_bytes_per_second": {"1": 0}}'
@@ -48,7 +47,10 @@ run_step run_cli import --without-standby "$directory/rows.jsonl"
 book_berths second
 run_step run_cli local link --heal --between east,west,witness
 wait_until has_status_text 'the primary has lost commits'
-run_step run_cli promote --force --site west
+# If the first bookings took over a second, the sites have disenrolled the silent witness, so only a stopped east can be replaced.
+run_step run_cli local kill east
+run_step run_cli promote --force --allow-unreported-loss --site west
+run_step run_cli local restart east
 set_west_faults '{}'
 run_step run_cli local link --bandwidth 400KB --from east
 cli_timeout_seconds=5 run_cli rejoin --site east
