@@ -14,6 +14,8 @@ const noticeConfirmationTime = 2 * time.Second
 type lostVoteEvidence struct {
 	// controlNodes has each site's control group as the other site knew it, while the record named both instances.
 	controlNodes map[string][]uint32
+	// repairedInstance has replaced a standby's lost control majority, and was repaired before the primary recorded it.
+	repairedInstance uint64
 	// witnessProcess has answered last, with witnessSession.
 	witnessProcess *instance
 	witnessSession uint64
@@ -52,6 +54,9 @@ func (s *simulation) observeVoteHolders(state *wire.SiteState) {
 }
 
 func (s *simulation) recordRepair(site string) {
+	if other := s.monitor.siteStates[getOtherSite(site)]; other != nil && s.hasLostMostControlDisks(site) && hasUnrecordedStandby(other) {
+		s.monitor.arbitration.lostVotes.repairedInstance = other.Attachment.InstanceId
+	}
 	for _, m := range s.listMachines(site) {
 		m.hasUnrepairedDisk = false
 	}
@@ -65,6 +70,11 @@ func (s *simulation) hasLostMostControlDisks(site string) bool {
 		}
 	}
 	return lostCount > len(nodes)/2
+}
+
+// followsLostControlDisks reports whether the nonzero instanceID of site, which the record does not name, results from the loss of most control disks.
+func (s *simulation) followsLostControlDisks(site string, instanceID uint64) bool {
+	return s.hasLostMostControlDisks(site) || instanceID == s.monitor.arbitration.lostVotes.repairedInstance
 }
 
 // mayWitnessVote reports whether the running witness is the process that state has enrolled, or has not shown its session yet.

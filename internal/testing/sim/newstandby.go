@@ -30,7 +30,7 @@ func (s *simulation) isRemoteArbiterRunning(site string) bool {
 	return slices.ContainsFunc(s.machines, func(m *machine) bool {
 		state := s.monitor.nodeStates[m.settings.ID]
 		isNewStandby := recordedID != 0 && state.GetInstanceId() != 0 && state.InstanceId != recordedID && state.Mode.Role.IsStandby() &&
-			s.hasLostMostControlDisks(m.settings.Site)
+			s.followsLostControlDisks(m.settings.Site, state.InstanceId)
 		return m.settings.Site == getOtherSite(site) && m.instance != nil && !isNewStandby
 	})
 }
@@ -100,7 +100,7 @@ func (s *simulation) maybeOverrideLostVote(state *wire.SiteState) bool {
 		s.counts["override for a restored primary"]++
 	case !hasUnrecordedStandby(state) || !s.isAdvised(site, func(status *pb.SiteStatus) bool { return status.GetStandby().GetLacksVote() }):
 		return false
-	case !s.hasLostMostControlDisks(getOtherSite(site)):
+	case !s.followsLostControlDisks(getOtherSite(site), state.Attachment.InstanceId):
 		s.fail("needless override", "site %s gives its standby no vote, although most of its control nodes have their disks", site)
 	case s.mayWitnessVote(state) || !s.isRemoteStopped(site):
 		return false
