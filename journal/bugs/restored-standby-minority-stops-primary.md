@@ -18,3 +18,4 @@ Any lease from it could therefore make a second primary, so without a witness it
 
 **Tests.** These are expected failures: the scenarios `restored-standby-minority-stops-primary` and `unreplicated-standby-loses-vote`,
 and the cases with one replica of `TestRestoredStandbyIsAdmittedOnlyBesideNeededNode` and `TestReformedStandbyKeepsOnlyVoteThatLostNodesCannotUse`.
+`TestNewInstanceOfOneReplicaStandbyIsAdmitted` shows that the witness or the override admits such a standby.

@@ -175,6 +175,37 @@ func TestRestoredStandbyIsAdmittedOnlyBesideNeededNode(t *testing.T) {
 	}
 }
 
+// The witness or the override admits a new instance of a standby with one replica, whose third node has kept its disk.
+func TestNewInstanceOfOneReplicaStandbyIsAdmitted(t *testing.T) {
+	for name, replaceDisks := range map[string]func(*simulation){
+		"restored":  func(s *simulation) { saveDisks(s.listMembers(west)[:2]...)() },
+		"re-formed": func(s *simulation) { s.wipeDisks(s.listMembers(west)[1:]...) },
+	} {
+		for _, hasWitness := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " witness=", hasWitness), func(t *testing.T) {
+				t.Parallel()
+				require.NoError(t, checkScriptAlone(Options{hasWitness: hasWitness, standbyShapes: []siteShape{{3, 1}}}, func(s *simulation, p *process) {
+					s.monitor.arbitration.isAdmissionBlocked, s.faults.hasLostStandbyData = true, true
+					instanceID := s.monitor.siteStates[west].InstanceId
+					replaceDisks(s)
+					if p.sleep(s.getLeaseExpiryTime() + 5*time.Second); !hasWitness {
+						s.requireDecision(p, east, addOverride(newSuspension()))
+						s.requireDecision(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_RESUME_STANDBY})
+					}
+					s.waitForEast(p, "the lag limit, under a record that names the new instance", func(state *wire.SiteState) bool {
+						admittedID := state.GetArbiterRecord().StandbyInstanceId
+						return admittedID != instanceID && admittedID == s.monitor.siteStates[west].InstanceId && state.IsLimitEnforced()
+					})
+					// Only the new instance can grant leases from here on.
+					s.cutLocations(east, witnessLocation)
+					p.sleep(s.getLeaseExpiryTime())
+					s.requireService(p, east)
+				}))
+			})
+		}
+	}
+}
+
 // The copies learn of deployment version 5 only from the standby.
 func TestCopyFromVersion4AwaitsWitness(t *testing.T) {
 	t.Parallel()
