@@ -69,15 +69,15 @@ call_key() {
 read_key() { call_key $1 $2; }
 wait_until_healthy() { poll_until 60 run_cli_on $1 status --check || { cat "$directory/step.log"; report_setup_error "the cluster is not healthy"; }; }
 format_hosts() { printf '10.77.0.%s\n' "$@" | paste -s -d ,; }
-# start_cluster EAST_NODES WEST_NODES has a witness unless WITNESS=0.
+# start_cluster EAST_NODES WEST_NODES has a witness unless WITNESS=0. WEST_NODES is empty for a single site.
 start_cluster() {
 	local node east=($1) west=($2) witness=20 flags=(--witness 10.77.0.20)
 	[ "${WITNESS:-1}" = 1 ] || flags=() witness=
+	[ -z "$2" ] || flags+=(--standby-hosts "$(format_hosts $2)" --standby-replicas "${STANDBY_REPLICAS:-1}")
 	grep -qa "ip link set lo up" /proc/1/cmdline || report_setup_error "the script needs the private namespaces of TestScenarios"
 	echo 1 >/proc/sys/net/ipv4/ip_forward; echo 0 >/proc/sys/net/ipv4/conf/all/rp_filter
 	run_step run_cli init --primary-hosts "$(format_hosts $1)" --primary-replicas "${PRIMARY_REPLICAS:-$((${#east[@]} < 3 ? 1 : 3))}" \
-		--standby-hosts "$(format_hosts $2)" --standby-replicas "${STANDBY_REPLICAS:-1}" "${flags[@]}" \
-		--shards "${SHARDS:-4}" --no-tls --allow-insecure --data-root "$cluster/data"
+		"${flags[@]}" --shards "${SHARDS:-4}" --no-tls --allow-insecure --data-root "$cluster/data"
 	run_step sed -i 's/^memory = .*/memory = "256MiB"/' "$cluster/plimsoll.toml"
 	[ -z "${FAULT_CONTROLS:-}" ] || run_step sed -i "s/^fault_controls = .*/fault_controls = true/" "$cluster/plimsoll.toml"
 	create_machines $1 $2 $witness
