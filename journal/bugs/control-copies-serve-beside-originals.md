@@ -14,6 +14,6 @@ A primary does not move its control group off unchecked disks, and adds no voter
 A standby in that state needs the override for a promotion until its primary has checked it.
 As beside a restored shard, nodes that have been silent since the restore count as copies, so a shard with one copy and one such node waits for that node.
 
-**Not covered.** [Copies from the middle of a move](copies-during-control-move-serve-beside-originals.md) of the control group.
+**Follow-up.** [Copies from the middle of a move](copies-during-control-move-serve-beside-originals.md) of the control group needed another fix.
 
 **Tests.** The scenario `control-copies-serve-beside-originals`, `TestRestoredControlGroupAloneAwaitsWitness`, and two tests of `restorecheck`, with mutants.

@@ -1,12 +1,20 @@
-# Copies from the middle of a move of the control group serve beside their originals
+# Copies from the middle of a move of the control group served beside their originals
 
-**Open.** Found by an independent tester (a model), on [restored control groups](control-copies-serve-beside-originals.md).
+**Found by** an independent tester (a model), on [restored control groups](control-copies-serve-beside-originals.md).
 
 **Symptom.** Two disks were copied during `node remove`, and started with `--restored` behind a partition. Both sides acknowledged writes without an override, in 3 of 3 runs.
 Copies of a standby likewise went on granting leases while their originals were promoted, in 2 of 2.
 
-**Cause.** The placement of the control group has no `PreviousVoters` (`membership/moves.go`). The copies are two of the three voters, but one of the three placed nodes, so `IsRestoredShard` is false and rules A8 and A10 are skipped.
+**Cause.** The placement of the control group had no `PreviousVoters`. The copies were two of the three voters, but one of the three placed nodes, so `IsRestoredShard` was false and rules A8 and A10 were skipped.
 
-**Fix to try.** Record the control group's previous voters, as for a shard. `CheckStandbyRecoveryOrder` counts the same placement.
+**Fix.** `membership/moves.go` records the control group's previous voters with each step, as for a shard. The restore checks, `CheckStandbyRecoveryOrder` and `site detach` then count the old voters, the new ones and their union.
+So does the test for an intact majority before an outage log starts. The leader records the voters again if they are none of those sets, as after the promotion of a learner that a redirected move has just abandoned.
 
-**Tests.** The scenario `copies-during-control-move-serve-beside-originals`, for the primary, is an expected failure.
+**Mixed releases.** A leader of 4ec7aff2 would finish a change without clearing the field, so it is written only from deployment version 5. A move that spans the finalization gets it in the next state.
+
+**Cost.** Until a move has settled, a restored or silent majority of the old voters counts like one of the new voters. A standby's `node recover` then needs the override.
+
+**Not covered.** The voters are unlisted between that promotion or the finalization and the commit of the next state. No test copies disks in that interval.
+
+**Tests.** The scenarios `copies-during-control-move-serve-beside-originals` and `standby-copies-during-control-move-grant-leases`, and `TestControlPlacementListsVotersThroughoutMove`, with mutants.
+A stalled log holds the scenarios' move open, because a network delay left a window that a busy machine could miss.

@@ -791,7 +791,8 @@ func (x *Member) GetFailureDomain() string {
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nodes []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	// For a shard that is moving: its voters when nodes last changed. Empty once they have been reported to equal nodes.
+	// For a group that is moving: its voters when nodes last changed. Empty once they have been reported to equal nodes.
+	// The control group has them from deployment version 5, and updates them if its voters become another set than these, nodes or their union.
 	PreviousVoters []uint32 `protobuf:"varint,2,rep,packed,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -86,7 +86,9 @@ func (l *leader) hasCutForOutageLogs() bool {
 		return true
 	}
 	// The primary has restarted, or the timeline is new. It confirms no cut before every shard has a receiver.
-	hasIntactMajority := placement.CountMatchingNodes(state.Control.Nodes, l.restore.HasUncheckedDisk) <= (len(state.Control.Nodes)-1)/2
+	hasIntactMajority := !slices.ContainsFunc(state.Control.ListPossibleVoters(), func(voters []uint32) bool {
+		return placement.CountMatchingNodes(voters, l.restore.HasUncheckedDisk) > (len(voters)-1)/2
+	})
 	isIntact := cut != 0 && cut >= state.RequiredCut && !state.HasRecoveredControlGroup && hasIntactMajority
 	// A rejoin after a forced promotion needs rounds of refills, and its lifted limit stops no write.
 	return state.Allows(version.V5) && isIntact && (cut > state.Mode.ForkTimestamp || l.isPrimaryLimitEnforced())

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
@@ -47,6 +48,14 @@ func (m groupMove) withPreviousVoters(step *wire.Placement) *wire.Placement {
 		return &wire.Placement{Nodes: step.Nodes, PreviousVoters: m.voters}
 	}
 	return &wire.Placement{Nodes: step.Nodes, PreviousVoters: placement.Merge(m.current.ListPossibleHosts())}
+}
+
+// hasUnlistedVoters reports whether the voters are none of the sets that the placement allows for.
+// That happens after a step before deployment version 5, and after one that has redirected an unfinished step.
+func (m groupMove) hasUnlistedVoters() bool {
+	return !slices.ContainsFunc(m.current.ListPossibleVoters(), func(voters []uint32) bool {
+		return slices.Equal(placement.Merge(voters), placement.Merge(m.voters))
+	})
 }
 
 func (m groupMove) listJoiningNodes() []uint32 { return placement.Subtract(m.current.Nodes, m.voters) }
@@ -110,9 +119,13 @@ func (v View) AdvanceChange() *wire.SiteState {
 	var next *wire.SiteState
 	for _, move := range moves {
 		step := v.planStep(move, copyCounts)
+		// A leader of an earlier release would finish the change without clearing the control group's previous voters.
+		recordsControlVoters := move.group == kv.ControlGroup && v.State.Allows(version.V5)
 		switch {
-		case step != nil && move.group != kv.ControlGroup:
+		case step != nil && (move.group != kv.ControlGroup || recordsControlVoters):
 			step = move.withPreviousVoters(step)
+		case recordsControlVoters && !move.awaitsRestoreCheck && move.hasUnlistedVoters():
+			step = move.withPreviousVoters(move.current)
 		case step == nil && len(move.current.PreviousVoters) > 0 && move.isSettled():
 			step = &wire.Placement{Nodes: move.current.Nodes}
 		case step == nil:
@@ -185,6 +198,7 @@ func finishMembershipChange(state *wire.SiteState) *wire.SiteState {
 	for _, group := range next.Shards {
 		group.PreviousVoters = nil
 	}
+	next.Control.PreviousVoters = nil
 	next.MembershipTarget, next.MembershipProcedure.State = nil, pb.Procedure_SUCCEEDED
 	next.MembershipProcedure.Message = fmt.Sprintf("site %q has %d replicas per shard on nodes %v", next.Site, next.ReplicaCount, next.ListLocalNodes())
 	return next

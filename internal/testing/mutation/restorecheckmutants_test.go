@@ -9,5 +9,13 @@ func init() {
 		name: "H10 a move forms a restored majority", test: "TestMoveWaitsOnlyIfItMayFormRestoredMajority",
 		original:    `return v.isUncheckedNewNode(node) ||`,
 		replacement: `return`,
+	}, mutant{
+		name: "A10 a step of the control group omits its previous voters", test: "TestControlPlacementListsVotersThroughoutMove",
+		original:    `(move.group != kv.ControlGroup || recordsControlVoters)`,
+		replacement: `move.group != kv.ControlGroup`,
+	}, mutant{
+		name: "A10 the control group keeps unlisted voters", test: "TestControlPlacementListsVotersThroughoutMove",
+		original:    ` && move.hasUnlistedVoters():`,
+		replacement: ` && false:`,
 	})
 }
