@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [One standby node in a fast crash loop stopped all writes](restarting-standby-node-stops-writes.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)
 - [A `node remove` that lacked the override left the lag limit lifted](removal-without-override-lifts-lag-limit.md)
 - [A feed reported an expired history without having asked the other site](feed-expires-before-asking-other-site.md)

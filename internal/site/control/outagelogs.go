@@ -98,7 +98,7 @@ func (n *nodeView) isPrimaryLimitEnforced() bool {
 	return n.state.Remote.GetLimitState().GetPolicy() == wire.LimitEnforced
 }
 
-// updateBlockedReplicas sets outageEntry.blockedSince, and returns the number of replicas that cannot take the stream above cut.
+// updateBlockedReplicas sets outageEntry.isBlocked and blockedSince, and returns the number of replicas that cannot take the stream above cut.
 // A replica that is merely slow is not among them, because it must throttle the writes.
 func (m *shardMonitor) updateBlockedReplicas(cut uint64) (blockedCount int) {
 	if !isStandby(m.state) || !m.hasOutageLogLayout() {
@@ -108,10 +108,11 @@ func (m *shardMonitor) updateBlockedReplicas(cut uint64) (blockedCount int) {
 	for shard := range m.table {
 		entry, outage := &m.table[shard], &m.outages[shard]
 		needsRefill := entry.GetBaseStale() || entry.GetRefill() != wire.Refill_REFILL_NONE && entry.ResolvedTimestamp < cut
-		if leader := entry.getLeader(m.detector, now); needsRefill || leader == 0 || m.needsLogForLink(leader) {
+		leader := entry.getLeader(m.detector, now)
+		if outage.isBlocked = needsRefill || leader == 0 || m.needsLogForLink(leader); outage.isBlocked {
 			outage.blockedSince, blockedCount = cmp.Or(outage.blockedSince, now), blockedCount+1
-		} else {
-			outage.blockedSince = 0
+		} else if entry.ResolvedTimestamp > outage.receivedTimestamp {
+			outage.blockedSince, outage.receivedTimestamp = 0, entry.ResolvedTimestamp
 		}
 	}
 	return blockedCount
@@ -151,8 +152,8 @@ func (m *shardMonitor) needsNewOutageLog(shard kv.ShardID) bool {
 		return true
 	}
 	// Under a lifted limit, the primary may have discarded the commits after the cut, and a log would only delay the round of refills.
-	blockedSince := m.outages[shard].blockedSince
-	return blockedSince != 0 && now-blockedSince >= liveNodeDelayFactor*delay && m.isPrimaryLimitEnforced()
+	outage := &m.outages[shard]
+	return outage.isBlocked && now-outage.blockedSince >= liveNodeDelayFactor*delay && m.isPrimaryLimitEnforced()
 }
 
 // isOutageLogAwaitingCheck reports whether the open log of shard is empty, and the primary has an unanswered challenge (O3).

@@ -116,8 +116,13 @@ var outageMutants = []mutant{
 	},
 	{
 		name: "P6 a running replica without rows gets no outage log", test: "TestWritesOutlastStandbyFault",
-		original:    `return blockedSince != 0 &&`,
+		original:    `return outage.isBlocked &&`,
 		replacement: `return false &&`,
+	},
+	{
+		name: "P6 a replica that receives nothing between two crashes gets no outage log", test: "TestWritesOutlastCrashLoopOfStandbyNode",
+		original:    `else if entry.ResolvedTimestamp > outage.receivedTimestamp {`,
+		replacement: `else {`,
 	},
 	{
 		name: "P9 a replica need not gain on the cut", test: "TestReplicaAtSpeedOfCutCatchesUp",
