@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -146,7 +148,16 @@ func checkCrashes(t *testing.T, firstTiersStep int) {
 	waitUntil(t, "a compaction has merged the sorted runs", func() bool {
 		waitUntilCompacted(t, engine)
 		require.NoError(t, commitChanges(b, stepCount, nil)) // This refreshes the statistics.
-		return engine.GetStats().MaxReadAmplification <= compactionRunCount
+		runCount := engine.GetStats().MaxReadAmplification
+		if firstTiersStep <= stepCount {
+			return runCount <= compactionRunCount
+		}
+		// Each batch with rows adds a run. How many remain depends on the timing, because a table bypasses L0
+		// if a compaction has just emptied the level below it. So L0 can stay below its threshold, above several levels.
+		const batchWithRowsCount = stepCount - stepCount/4
+		levelMetrics := b.(*base).levels.Load().db.Metrics().Levels
+		isCompactionDue := slices.ContainsFunc(levelMetrics[:len(levelMetrics)-1], func(level pebble.LevelMetrics) bool { return level.Score > 0 })
+		return runCount < batchWithRowsCount && !isCompactionDue
 	})
 	mutex.Lock()
 	defer mutex.Unlock()
