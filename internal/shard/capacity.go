@@ -16,6 +16,8 @@ const (
 	concurrentLargeWriteCount = 8
 	// Above lowOutcomeMemoryPercent of the outcomes' budget, gateways keep the rest for the callers that use little.
 	lowOutcomeMemoryPercent = 75
+	// maxExtraReadBytes is what a prepare may log at critical disk space, beyond a read and a condition for each key that it deletes.
+	maxExtraReadBytes = 1 << 10
 )
 
 // capacity is what a worker's leaders accept. Its fields are those of wire.Leaders.
@@ -37,6 +39,26 @@ func (b *budgets) isOutcomeMemoryLow() bool {
 
 // acceptsOnlyDeletes lets an operator free the disk space whose lack refuses other writes.
 func (b *budgets) acceptsOnlyDeletes() bool { return b.isDiskSpaceLow && !b.isDeltaFull() }
+
+// hasSpaceForReads reports whether the log may take the read keys and ranges of a cross-shard prepare, which its record holds.
+// The remaining space is for deletes: a transaction without writes gets none, and one that mostly reads only the first half.
+func (b *budgets) hasSpaceForReads(request *wire.Prepare) bool {
+	if request.HasNoWrites {
+		return !b.isDiskSpaceLow
+	}
+	return !b.isDiskSpaceCritical || measureReadBytes(request) <= 2*len(request.Mutations)+maxExtraReadBytes
+}
+
+// measureReadBytes returns the size of the keys and ranges that request has read, without the ranges that it deletes.
+func measureReadBytes(request *wire.Prepare) (byteCount int) {
+	for _, key := range newClaim(request).ReadKeys {
+		byteCount += len(key)
+	}
+	for _, keyRange := range request.ReadRanges[:max(len(request.ReadRanges)-int(request.DeletedRangeCount), 0)] {
+		byteCount += len(keyRange.Start) + len(keyRange.End)
+	}
+	return byteCount
+}
 
 // hasSpaceForStream reports whether a node of the standby with state may receive batches. Deletes can free its space only if it takes
 // the writes that precede them. From deployment version 5, the primary accepts no others once it has heard of the shortage.

@@ -190,6 +190,8 @@ func (l *primaryLeader) checkAdmission(t *transaction) wire.Failure {
 		return wire.Failure_FAILURE_OVERLOADED
 	case l.isLimitedByStandbyDisk() && len(t.request.Mutations) > 0 && !kv.Mutations(t.request.Mutations).IsDeletion():
 		return wire.Failure_FAILURE_LOW_DISK_SPACE
+	case t.isCrossShard() && !l.budgets.hasSpaceForReads(t.request):
+		return wire.Failure_FAILURE_LOW_DISK_SPACE
 	}
 	return l.budgets.checkMutations(t.request.Mutations, len(t.claim.Mutations) > 0)
 }

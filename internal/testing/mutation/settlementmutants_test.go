@@ -40,6 +40,20 @@ var settlementMutants = []mutant{
 		replacement: `return kv.KeyReadMarkLevel`,
 	},
 	{
+		name: "S4 low disk space: the log takes the reads of a commit without writes", test: "TestLowDiskSpaceLimitsLoggedReads",
+		original:    `return !b.isDiskSpaceLow
+	}
+	return !b.isDiskSpaceCritical`,
+		replacement: `return true
+	}
+	return !b.isDiskSpaceCritical`,
+	},
+	{
+		name: "S4 critical disk space: the log takes any reads beside a delete", test: "TestLowDiskSpaceLimitsLoggedReads",
+		original:    `measureReadBytes(request) <= 2*len(request.Mutations)+maxExtraReadBytes`,
+		replacement: `measureReadBytes(request) >= 0`,
+	},
+	{
 		name: "S5 read marks: a commit without writes leaves them", test: "TestCommitWithoutWritesLeavesNoMark",
 		original:    `if request.HasNoWrites || `,
 		replacement: `if `,
