@@ -4,6 +4,7 @@ Each file says who found the bug, how it showed, its cause, its fix and its test
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
 - [One standby node in a fast crash loop stopped all writes](restarting-standby-node-stops-writes.md)
+- [Commits that only checked conditions filled a disk that was below `min_free_disk`](condition-only-commits-fill-disk.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)
 - [A `node remove` that lacked the override left the lag limit lifted](removal-without-override-lifts-lag-limit.md)
 - [A feed reported an expired history without having asked the other site](feed-expires-before-asking-other-site.md)
@@ -30,6 +31,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`node recover` named no way out when a shard's only replica had returned empty](recover-ignores-emptied-only-replica.md)
 - [A leader whose voters had lost their disks led forever](leader-without-majority-looks-available.md)
 - [`restore --to timestamp:N` succeeded without commit N of an abandoned timeline](restore-timestamp-of-abandoned-timeline.md)
+- [`restore --to timestamp:N` succeeded without commit N once the period with it had expired](restore-timestamp-of-pruned-history.md)
 - [`restore --dry-run` passed although the oldest base had lost its manifest](dry-run-ignores-oldest-manifest.md)
 - [A continuous backup reported a restorable time although its log did not continue its base](backup-keeps-base-without-log.md)
 - [After a restore, the feed names the new timeline for the last kept commits](feed-relabels-kept-commits.md)

@@ -351,6 +351,18 @@ func TestTimestampAfterAGapMustNameACommit(t *testing.T) {
 	a.requireRefusal(changelog.Point{Timestamp: 155}, "names no commit")
 }
 
+func TestTimestampAboveAForkMustNameACommitAfterPruning(t *testing.T) {
+	a := newTestArchive(t, testStartTime)
+	a.addBase()
+	a.end.Timeline, a.end.Timestamp = 2, a.end.Timestamp+client.Timestamp(kv.TimelineEpochGap.Timestamp())
+	a.appendSegments(2)
+	require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute))
+	require.NoFileExists(t, a.getSegmentPath(13))
+	a.requireRefusal(changelog.Point{Timestamp: 135}, "names no commit")
+	a.requireState(changelog.Point{Timestamp: 130}, 130)
+	a.requireState(changelog.Point{Timestamp: a.end.Timestamp - 5}, a.end.Timestamp-5)
+}
+
 func TestBaseThatSecondReleaseLeftUnfinishedIsNoDamage(t *testing.T) {
 	a := newTestArchive(t, testStartTime)
 	// A segment of 148423d has no previous_digest.

@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // Window is a period to any point of which a backup can be restored.
@@ -97,8 +98,8 @@ func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State,
 	}
 	if len(covering) > 0 {
 		window := covering[len(covering)-1]
-		// The history before a gap may have issued timestamps above the end of its log.
-		followsGap := window.last.Chain != windows[0].last.Chain
+		// The history before a gap may have issued timestamps above the end of its log. Its lost commits outlast its window in LostChains.
+		followsGap := window.last.Chain != windows[0].last.Chain || len(window.last.LostChains) > 0
 		for _, base := range slices.Backward(window.bases) {
 			state, err := a.findStateAfter(ctx, base, point)
 			if state != nil && err == nil && point.Time.IsZero() {
@@ -131,12 +132,22 @@ func (s *State) checkTimestamp(ctx context.Context, window Window, isAmbiguous b
 		if err != nil {
 			return err
 		}
-		isAmbiguous = previous.Sequence != 0 && previous.End.Timeline != s.Position.Timeline && s.Position.Timestamp > previous.End.Timestamp
+		if previous.Sequence != 0 {
+			isAmbiguous = previous.End.Timeline != s.Position.Timeline && s.Position.Timestamp > previous.End.Timestamp
+		} else if isAmbiguous, err = s.spansFork(ctx); err != nil {
+			return err
+		}
 	}
 	if !isAmbiguous {
 		return nil
 	}
 	return s.checkNamesCommit(ctx, window)
+}
+
+// spansFork reports whether a timeline may begin between the state's base and the end of its last segment.
+func (s *State) spansFork(ctx context.Context) (bool, error) {
+	last, err := s.log.ReadHeader(ctx, s.Span.Last)
+	return kv.Timestamp(last.End.Timestamp).Epoch() >= kv.Timestamp(s.Base.Timestamp).Epoch()+kv.TimelineEpochGap, err
 }
 
 // checkNamesCommit returns an error unless the state's timestamp is a bound of window, or is at or directly
