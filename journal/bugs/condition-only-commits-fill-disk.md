@@ -18,6 +18,6 @@
 
 **Cost.** Those commits get `THROTTLED`. Reads and read-only transactions log nothing, and are unaffected.
 
-**Limit.** Deletes, and the small records of single-shard checks and of refusals, still take log space until the next checkpoints, at whatever rate clients send them.
+**Limit.** Deletes, and the small records of single-shard checks and of refusals, still take log space until the next checkpoints, at whatever rate clients send them. A bulk delete can thus still fill the disk.
 
 **Tests.** Scenario `condition-only-commits-fill-disk`. `shard`: `TestLowDiskSpaceLimitsLoggedReads`. Two mutants.
