@@ -41,7 +41,7 @@ var settlementMutants = []mutant{
 	},
 	{
 		name: "S4 low disk space: the log takes the reads of a commit without writes", test: "TestLowDiskSpaceLimitsLoggedReads",
-		original:    `return !b.isDiskSpaceLow
+		original: `return !b.isDiskSpaceLow
 	}
 	return !b.isDiskSpaceCritical`,
 		replacement: `return true
