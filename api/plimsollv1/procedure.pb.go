@@ -735,7 +735,7 @@ func (x *Procedure) GetIsAutomatic() bool {
 type LossWindow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Bound LossWindow_Bound       `protobuf:"varint,1,opt,name=bound,proto3,enum=plimsoll.v1.LossWindow_Bound" json:"bound,omitempty"`
-	// On the old primary's wall clock, in Unix milliseconds. end is zero if OPEN_ENDED.
+	// On the old primary's wall clock, in Unix milliseconds. start is zero if it is unknown, and end if OPEN_ENDED.
 	StartUnixMs int64 `protobuf:"varint,2,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
 	EndUnixMs   int64 `protobuf:"varint,3,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
 	// With FENCE: the old primary's last commit timestamp.

@@ -1,11 +1,14 @@
-# Two opposite promotions over a working link fence both sites
+# Two opposite promotions over a working link fenced both sites
 
-**Open.** Found by an independent tester (a model), on [promotions during a handover](promotion-during-handover-fences-both.md).
+**Found by** an independent tester (a model), on [promotions during a handover](promotion-during-handover-fences-both.md).
 
 **Symptom.** Without a witness, east got `promote --force` just after it had fenced itself for west's. Both commands failed, and no site served until `rejoin --site`. No answer was wrong.
 
-**Cause.** A promotion waits only under the fence of a handover, and is refused only once the other site is known to be the primary. That wait also lets a command that began during a switchover reach this race.
+**Cause.** A promotion waited only under the fence of a handover, and was refused only once the other site was known to be the primary.
 
-**Fix to try.** Wait for the end of the other site's promotion too, while the link works.
+**Fix.** A site that has fenced itself for the other's promotion waits for its result, while the link works in both directions and no other arbiter could accept its claim.
+Without the other site's vote, such a takeover already needed a silent link, and that silence also ends the wait. So a dead site or a cut link delays nothing.
 
-**Tests.** The scenario `promotion-during-other-promotion-fences-both` is an expected failure.
+**Cost.** Over a working link, the old primary cannot preempt a stalled promotion. It resumes when that fails, after at most 30 s.
+
+**Tests.** The scenario `promotion-during-other-promotion-fences-both`, and `TestPromotionWaitsForOtherPromotionOnlyWhileThatSiteAnswers` with a mutant.

@@ -74,9 +74,9 @@ func (entry *shardEntry) getHistoryVerdict() wire.HistoryCheck {
 	return entry.HistoryCheck
 }
 
-// getLeader returns zero unless the shard has recently reported from a live node.
+// getLeader returns zero unless the shard has recently reported from a process that still runs. A restarted node may have lost the shard with its disk.
 func (entry *shardEntry) getLeader(d *detector.Detector, now time.Duration) kv.NodeID {
-	if !entry.isRecent(now) || d.IsDead(entry.leader) {
+	if !entry.isRecent(now) || d.IsDead(entry.leader) || d.HasRestartedSince(entry.leader, entry.receivedAt) {
 		return 0
 	}
 	return entry.leader
@@ -117,6 +117,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, r
 		if entry.HasDamagedOutageLog {
 			shards.DamagedLogShards = append(shards.DamagedLogShards, shard)
 		}
+		shards.HasUnreadOutageLog = shards.HasUnreadOutageLog || !entry.IsReadingOutageLog && state.FindOpenOutageLog(shard) != nil
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
 		shards.HasData = shards.HasData || entry.ResolvedTimestamp != 0 || entry.LastCommitTimestamp != 0

@@ -79,6 +79,8 @@ type peer struct {
 	aliveAt time.Duration
 	// restartCount is the number of the peer's restarts while the site has awaited redundancy.
 	restartCount int
+	// restartSeenAt is the actor.Env.Now of the first heartbeat after the peer's last restart, or zero.
+	restartSeenAt time.Duration
 	// last is nil before the first heartbeat.
 	last    *wire.Heartbeat
 	timer   roundTripTimer
@@ -217,9 +219,13 @@ func (d *Detector) Tick() bool {
 // RecordHeartbeat reports whether from, which must be a peer, was silent before, and should be answered at once.
 func (d *Detector) RecordHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) bool {
 	p := d.findPeer(from)
+	hasRestarted := p.last != nil && heartbeat.Settings.GetProcessId() != p.last.Settings.GetProcessId()
+	if hasRestarted {
+		p.restartSeenAt = d.env.Now()
+	}
 	if !d.awaitsRedundancy {
 		p.restartCount = 0
-	} else if p.last != nil && heartbeat.Settings.GetProcessId() != p.last.Settings.GetProcessId() {
+	} else if hasRestarted {
 		p.restartCount++
 	}
 	p.last = heartbeat

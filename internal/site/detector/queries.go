@@ -61,6 +61,12 @@ func (d *Detector) HasAnswered(node kv.NodeID) bool {
 // IsDead reports whether the last verdict lists node as dead.
 func (d *Detector) IsDead(node kv.NodeID) bool { return slices.Contains(d.liveness.Dead, uint32(node)) }
 
+// HasRestartedSince reports whether a message that arrived from node at receivedAt, a result of actor.Env.Now, may be from an earlier process.
+func (d *Detector) HasRestartedSince(node kv.NodeID, receivedAt time.Duration) bool {
+	p := d.findPeer(node)
+	return p != nil && p.restartSeenAt > receivedAt
+}
+
 // CanLead reports whether node is neither dead nor draining.
 func (d *Detector) CanLead(node kv.NodeID) bool {
 	return !d.IsDead(node) && !slices.Contains(d.liveness.DrainingPeers, uint32(node))

@@ -61,6 +61,8 @@ type Shards struct {
 	HasStaleBase bool
 	// IsStandbyDiskSpaceLow means that some shard of a primary accepts only deletes under an enforced limit, although the cut may advance.
 	IsStandbyDiskSpaceLow bool
+	// HasUnreadOutageLog means that some shard's leader does not read its open outage log, such as one whose rows end before that log.
+	HasUnreadOutageLog bool
 	// DamagedLogShards cannot reach the cut from their outage logs.
 	DamagedLogShards []kv.ShardID
 	Restored         RestoredGroups

@@ -47,7 +47,7 @@ func (t *transition) requireRowsOfLoggedShards() error {
 	switch count := t.state.CountOutageLogShards(); {
 	case count == 0:
 		return nil
-	case len(t.Shards.Leaderless) > 0 || t.Shards.FetchingCount > 0 || t.Shards.HasStaleBase:
+	case len(t.Shards.Leaderless) > 0 || t.Shards.FetchingCount > 0 || t.Shards.HasStaleBase || t.Shards.HasUnreadOutageLog:
 		return fmt.Errorf("site %q logs %d shards without their rows, until their disks return or a refill from the primary ends. If both are lost, %s",
 			t.state.Site, count, DetachAdvice)
 	default:

@@ -30,6 +30,10 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 		// The other site may be starting its timeline, and a sibling of that would fence both.
 		return nil, TransientError{fmt.Errorf("site %q has offered a handover, and the other site answers: wait for the result of the switchover", t.state.Site)}
 	}
+	if t.needsVoteOfPromotingSite() {
+		// The same applies to the timeline of that promotion.
+		return nil, TransientError{fmt.Errorf("site %q has fenced itself for the promotion of the other site, which answers: wait for its result", t.state.Site)}
+	}
 	if relation, _ := t.compareWithRemote(); t.getRole().IsStandby() && relation == descendant && t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_STANDBY {
 		return nil, fmt.Errorf("site %q has lost a timeline that the other site has as a standby: promote that site with --site", t.state.Site)
 	}
@@ -63,6 +67,13 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 		procedure.Message = "the old primary is asked to fence itself, which narrows the loss; " + procedure.Message
 	}
 	return procedure, nil
+}
+
+// needsVoteOfPromotingSite reports whether the other site is being promoted, and is the only arbiter that could accept this site's claim.
+// A takeover without its vote requires the same silence that makes the result false, so waiting delays none.
+func (t *transition) needsVoteOfPromotingSite() bool {
+	isRemotePromoting := t.state.Fence.GetCause() == wire.Fence_PROMOTION && t.state.Remote.GetPromotionId() != 0
+	return isRemotePromoting && t.usesArbiterRecord() && t.isRemoteVoting() && t.isLinkTwoWay() && !t.isOnlyArbiter() && !t.mayWitnessAcceptClaim()
 }
 
 // confirmPrimary answers a promotion request on a site that is already the current primary.
@@ -196,6 +207,15 @@ func (t *transition) findRemoteFence() *wire.Fence {
 	return nil
 }
 
+// newOpenWindow returns an open-ended window for the commits after startWallTime, in Unix nanoseconds. Zero is an unknown start in both.
+func newOpenWindow(startWallTime int64) *pb.LossWindow {
+	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
+	if startWallTime != 0 {
+		window.StartUnixMs = time.Unix(0, startWallTime).Add(-wallTimeMargin).UnixMilli()
+	}
+	return window
+}
+
 // computeLossWindow returns what a fork at the shards' resolved timestamp loses.
 func (t *transition) computeLossWindow() *pb.LossWindow {
 	if isRecoveryFence(t.state) && !t.state.Fence.HasRecoveredShards {
@@ -205,17 +225,14 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
 	}
 	if t.getRole().IsPrimary() {
-		window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
-		if start := t.findEarliestRemoteTakeover(); start != 0 {
-			window.StartUnixMs = time.Unix(0, start).Add(-wallTimeMargin).UnixMilli()
-		}
+		window := newOpenWindow(t.findEarliestRemoteTakeover())
 		if t.hasClaimedHandover() {
 			// That site gets no lease for a timeline that it starts after this site's claim.
 			window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, t.WallTime.Add(wallTimeMargin+t.getRemoteLagLimit()).UnixMilli()+1
 		}
 		return window
 	}
-	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
+	window := newOpenWindow(t.Shards.EarliestWallTime)
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
 	case t.mayRemoteHaveLiftedLimit(), t.isRemoteSummaryOutdated(), !t.Shards.Restored.IsEmpty():
@@ -257,8 +274,12 @@ func (t *transition) findEarliestRemoteTakeover() int64 {
 func describeLoss(window *pb.LossWindow) string {
 	const layout = "2006-01-02T15:04:05.000Z"
 	start, end := time.UnixMilli(window.StartUnixMs).UTC().Format(layout), time.UnixMilli(window.EndUnixMs).UTC().Format(layout)
-	if window.Bound == pb.LossWindow_OPEN_ENDED && window.StartUnixMs == 0 {
-		return "the commits that only the other site has go to the reconciliation log"
+	// A control leader of 4ec7aff2 stores an unknown start as a negative time.
+	if window.StartUnixMs <= 0 {
+		if window.Bound == pb.LossWindow_OPEN_ENDED {
+			return "the commits that only the other site has go to the reconciliation log, or may be lost with that site"
+		}
+		start = "an unknown time"
 	}
 	switch window.Bound {
 	case pb.LossWindow_EMPTY:

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -123,4 +124,51 @@ func TestPromotionWaitsForHandoverOverWorkingLink(t *testing.T) {
 
 	east.silence = time.Minute
 	east.start(promote)
+}
+
+func TestPromotionWaitsForOtherPromotionOnlyWhileThatSiteAnswers(t *testing.T) {
+	east, west := newSites(t)
+	members := []*wire.Member{{Id: 1, Site: "east"}, {Id: 2, Site: "west"}}
+	for _, site := range []*testSite{east, west} {
+		site.state.Members, site.state.DeploymentVersion = members, uint32(version.V5)
+	}
+	west.runBoth(time.Second)
+	west.isShardStalled = true
+	west.start(promote)
+	west.runBoth(time.Second)
+	require.Equal(t, wire.Fence_PROMOTION, east.state.Fence.GetCause())
+	east.requireRefusal(promote, "has fenced itself for the promotion of the other site")
+
+	observation := east.observe()
+	observation.LinkSilence, observation.Remote = timing.LinkTimeout, nil
+	_, procedure, err := Start(east.state, &pb.ProcedureRequest{Kind: promote, Force: true, AllowUnreportedLoss: true}, observation)
+	require.NoError(t, err)
+	require.Equal(t, pb.Procedure_RUNNING, procedure.State)
+}
+
+func TestLossWindowWithoutEarliestWallTimeHasUnknownStart(t *testing.T) {
+	_, west := newSites(t)
+	for _, limitState := range []wire.LimitState{wire.LimitState_LIMIT_ENFORCED, wire.LimitState_LIMIT_CATCHING_UP} {
+		observation := west.observe()
+		observation.Shards.EarliestWallTime, observation.Remote, observation.LinkSilence = 0, nil, time.Minute
+		west.state.Remote.LimitState = limitState
+		_, procedure, err := Start(west.state, &pb.ProcedureRequest{Kind: promote, Force: true}, observation)
+		require.NoError(t, err)
+		require.Zero(t, procedure.LossWindow.StartUnixMs)
+		require.Contains(t, procedure.Message, "may be lost")
+		require.NotRegexp(t, "from 19(69|70)", procedure.Message)
+	}
+	storedWindow := &pb.LossWindow{Bound: pb.LossWindow_LAG_LIMIT, StartUnixMs: -wallTimeMargin.Milliseconds()}
+	require.Contains(t, describeLoss(storedWindow), "from an unknown time")
+}
+
+func TestRefusalNamesLostRowsOfShardThatReadsNoOutageLog(t *testing.T) {
+	_, west := newSites(t)
+	west.state.OutageLogs = []*wire.OutageLog{{Id: 1}}
+	for hasUnreadLog, expectedText := range map[bool]string{false: "are catching up", true: "logs 1 shards without their rows"} {
+		observation := west.observe()
+		observation.Shards.HasUnreadOutageLog = hasUnreadLog
+		_, _, err := Start(west.state, &pb.ProcedureRequest{Kind: promote, Force: true}, observation)
+		require.ErrorContains(t, err, expectedText)
+	}
 }

@@ -58,11 +58,7 @@ func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, e
 
 // computeAbandonedWindow returns the window of the commits that this site has acknowledged on timelines that the other site lacks.
 func (t *transition) computeAbandonedWindow() *pb.LossWindow {
-	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
-	if start := t.state.Timelines[countCommonTimelines(t.state.Timelines, t.state.Remote.Timelines)].StartWallTime; start != 0 {
-		window.StartUnixMs = time.Unix(0, start).Add(-wallTimeMargin).UnixMilli()
-	}
-	return window
+	return newOpenWindow(t.state.Timelines[countCommonTimelines(t.state.Timelines, t.state.Remote.Timelines)].StartWallTime)
 }
 
 // describeAbandonedWindow returns the end of a rejoin's message. window may be nil.

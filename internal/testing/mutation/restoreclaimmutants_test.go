@@ -58,6 +58,16 @@ func init() {
 			replacement: `&& false {`,
 		},
 		{
+			name: "a promotion races that of the other site", test: "TestPromotionWaitsForOtherPromotionOnlyWhileThatSiteAnswers",
+			original:    `if t.needsVoteOfPromotingSite() {`,
+			replacement: `if false {`,
+		},
+		{
+			name: "the report of a former process names a shard leader", test: "TestReportOfFormerProcessNamesNoShardLeader",
+			original:    `|| d.HasRestartedSince(entry.leader, entry.receivedAt) {`,
+			replacement: `{`,
+		},
+		{
 			name: "A10 deposed originals take the record back", test: "TestDeposedOriginalsNeverResume",
 			original:    `t.fenceForRestoreClaim(previous)`,
 			replacement: ``,

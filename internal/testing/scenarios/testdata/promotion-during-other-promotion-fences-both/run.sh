@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Without a witness, `promote --force --site east` reaches east just after it has fenced itself for west's promotion, over a working link.
 # One site must serve afterwards. CONTROL=1 sends the command after west's promotion.
-# expected-failure: ^FAIL: no site accepts writes
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 run_step run_cli local up --shards 2 --primary-nodes 1 --standby-nodes 1 --memory 256MiB
