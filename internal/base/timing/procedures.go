@@ -8,6 +8,8 @@ const (
 	ProcedureCallTimeout       = 5 * time.Second
 	// ProcedureReadinessTimeout is how long a call waits for the end of a failover.TransientError.
 	ProcedureReadinessTimeout = 5 * time.Second
+	// VoterStartTime is how long after a control voter's start a promotion waits for the voters that may have skipped terms.
+	VoterStartTime = 2 * ProcedureReadinessTimeout
 	// ControlWarmUpTime is how long a new leader collects reports and cross-site heartbeats before it refuses a procedure.
 	ControlWarmUpTime = 1500 * time.Millisecond
 	// AnnouncementTimeout is how long a primary lets an operator record a suspension in the standby, whose loss window is open meanwhile.

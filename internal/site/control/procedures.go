@@ -205,7 +205,27 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 	if request.Kind == pb.ProcedureKind_PROMOTE {
 		observation.Arbiters.HasCurrentGrant = l.leases.probe.isGrantedAfter(arrivalTime, l.env.Now())
 	}
-	return failover.Start(l.state, request, observation)
+	next, procedure, err := failover.Start(l.state, request, observation)
+	isNewPromotion := err == nil && request.Kind == pb.ProcedureKind_PROMOTE && next != nil && next.SiteProcedure.GetId() != l.state.SiteProcedure.GetId()
+	if isNewPromotion && mayWait && !request.DryRun && l.mayBeDeposedByStartingVoter() {
+		return nil, nil, failover.NewTransientError(errors.New("some control voters have not followed the new leader yet"))
+	}
+	return next, procedure, err
+}
+
+// mayBeDeposedByStartingVoter reports whether this leader is new, a voter has just started, and a live one has yet to accept the term.
+// That voter may have skipped terms, and answers once its disk has them. The next leader would then have a new continuity, and fail a running promotion.
+func (l *leader) mayBeDeposedByStartingVoter() bool {
+	members, now := l.group.replica.ListMembers(), l.env.Now()
+	hasJustStarted := func(node uint32) bool {
+		last := l.detector.GetHeartbeat(kv.NodeID(node))
+		return last != nil && time.Duration(last.UptimeMs)*time.Millisecond < timing.VoterStartTime
+	}
+	isAwaited := func(node uint32) bool {
+		return !slices.Contains(members.CurrentVoters, node) && l.detector.HasAnswered(kv.NodeID(node))
+	}
+	return now-l.startedAt < timing.ProcedureReadinessTimeout && (now < timing.VoterStartTime || slices.ContainsFunc(members.Voters, hasJustStarted)) &&
+		slices.ContainsFunc(members.Voters, isAwaited)
 }
 
 func isMembershipChange(kind pb.ProcedureKind) bool {

@@ -68,6 +68,11 @@ func init() {
 			replacement: `{`,
 		},
 		{
+			name: "a promotion begins before a starting voter has deposed the leader", test: "TestPromotionOutlastsVoterThatSkipsTermsOnSlowDisk",
+			original:    `&& l.mayBeDeposedByStartingVoter() {`,
+			replacement: `&& false {`,
+		},
+		{
 			name: "A10 deposed originals take the record back", test: "TestDeposedOriginalsNeverResume",
 			original:    `t.fenceForRestoreClaim(previous)`,
 			replacement: ``,
