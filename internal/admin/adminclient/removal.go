@@ -77,14 +77,20 @@ func SendQuorumRecoveryOrder(ctx context.Context, config client.Config, endpoint
 func omitActiveNodes(replies, survivors []Reply, lostNodes []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(lostNodes), func(node uint32) bool {
 		isUnheardBy := func(survivor Reply) bool {
-			// A node counts as alive before its first heartbeat, which has its uptime.
-			return !slices.ContainsFunc(survivor.Status.Nodes, func(peer *plimsollv1.NodeStatus) bool { return peer.Id == node && peer.Alive && peer.UptimeMs > 0 })
+			return !slices.ContainsFunc(survivor.Status.Nodes, func(peer *plimsollv1.NodeStatus) bool { return peer.Id == node && isHeard(peer) })
 		}
 		return slices.ContainsFunc(replies, func(reply Reply) bool {
 			hasState := reply.Status.GetNodeId() == node && reply.Status.GetRole() != plimsollv1.SiteRole_SITE_ROLE_UNSPECIFIED
 			return hasState && (reply.Status.ControlLeader != 0 || !slices.ContainsFunc(survivors, isUnheardBy))
 		})
 	})
+}
+
+// isHeard needs the uptime, which comes with the first heartbeat, because a node counts as alive before that.
+func isHeard(node *plimsollv1.NodeStatus) bool { return node.Alive && node.UptimeMs > 0 }
+
+func hasReplied(replies []Reply, node uint32) bool {
+	return slices.ContainsFunc(replies, func(reply Reply) bool { return reply.Status.GetNodeId() == node })
 }
 
 // RecoverQuorums repeats order, which expires, until isRecovered holds for a survivor's status that was requested after notBefore.
@@ -185,7 +191,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, site string, requ
 	}
 	isLogging := slices.ContainsFunc(selectSurvivors(replies, silentNodes), hasRoomInOutageLogs)
 	if !isLogging {
-		if err := checkRemovalOrder(ctx, config, selectSurvivors(replies, silentNodes), newRemovalOrder(request, silentNodes)); err != nil {
+		if err := checkRemovalOrder(ctx, config, replies, newRemovalOrder(request, silentNodes)); err != nil {
 			return err
 		}
 		procedure, err := RunProcedure(ctx, config, replies[index].Status.Site, suspension, nil)
@@ -223,10 +229,16 @@ func newRemovalOrder(request *plimsollv1.ProcedureRequest, silentNodes []uint32)
 }
 
 // checkRemovalOrder returns a survivor's refusal of order, before the lag limit is lifted. A dry run without EndsStartWait ends no wait.
-func checkRemovalOrder(ctx context.Context, config client.Config, survivors []Reply, order *plimsollv1.ReformGroupsRequest) error {
-	plan := order.CloneVT()
-	plan.DryRun = true
-	for _, survivor := range survivors {
+func checkRemovalOrder(ctx context.Context, config client.Config, replies []Reply, order *plimsollv1.ReformGroupsRequest) error {
+	for _, survivor := range selectSurvivors(replies, order.LostNodes) {
+		plan := order.CloneVT()
+		plan.DryRun = true
+		// A survivor that has just started judges the plan by these nodes alone, and later judges the order by all that are silent.
+		for _, node := range survivor.Status.Nodes {
+			if !hasReplied(replies, node.Id) && !isHeard(node) && !slices.Contains(plan.LostNodes, node.Id) {
+				plan.LostNodes = append(plan.LostNodes, node.Id)
+			}
+		}
 		if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, plan); err != nil {
 			return err
 		}
@@ -318,7 +330,7 @@ func acceptIfAllExported(primary *plimsollv1.SiteStatus, request *plimsollv1.Pro
 
 func listSilentNodes(replies []Reply, nodes []*plimsollv1.NodeDescription) (silentNodes []uint32) {
 	for _, node := range nodes {
-		if !slices.ContainsFunc(replies, func(reply Reply) bool { return reply.Status.GetNodeId() == node.Id }) {
+		if !hasReplied(replies, node.Id) {
 			silentNodes = append(silentNodes, node.Id)
 		}
 	}
