@@ -16,3 +16,7 @@ The first 12 promotions were refused, and the last forked at or above the confir
 **A failed attempt.** The first correction only stopped counting a deleted replica as a holder. Seed 41004958 replays the entries on another node before that deletion.
 
 **Test.** `TestOnlyRestoredStandbyMajorityMayContinueReturnedHistory` has the allowed case and four that must still fail.
+
+**Still reported.** Seeds 41010966 and 41011176 fail the same check in a standby's re-formed control group, whose placement has three nodes and whose log has one voter.
+That voter is restored, and continues below what its learners have. The checker allows this only if the placement has one voter.
+Both seeds pass all other checks when this one is off for that conflict. The check was not widened, because nobody has reviewed whether such a voter should wait for its learners.
