@@ -18,3 +18,7 @@ So does the test for an intact majority before an outage log starts. The leader 
 
 **Tests.** The scenarios `copies-during-control-move-serve-beside-originals` and `standby-copies-during-control-move-grant-leases`, and `TestControlPlacementListsVotersThroughoutMove`, with mutants.
 A stalled log holds the scenarios' move open, because a network delay left a window that a busy machine could miss.
+
+**Changed test.** The fix shifted the end of a move in `TestFormerMajorityDeniesCommitOnlyWithoutEvidence`, so that a message with the last state was in flight when the case "no evidence" cut its links.
+It reached a reverted node 1 ms after its start. The script now lets such messages arrive before it starts the nodes, and its checks are unchanged.
+That node, which was waiting for its observers, still denied the commit after the false override. Whether a waiting node should remember one such message has not been examined.

@@ -68,6 +68,8 @@ func (s *simulation) resolveOnFormerMajority(p *process, reachesObserver bool, i
 		}
 		return !slices.Contains(majority, from) && slices.Contains(majority, to) && !isDelivered(from, message)
 	})
+	// dropMessages spares messages in flight, such as the state that ends the move. They must arrive while the nodes are down.
+	p.sleep(s.scenario.siteLatency)
 	s.recordHistoryLoss(newFormerMajorityLoss(majority))
 	startFromBackups(majority, diskReverted, backups)
 	// checkLag can date only a cut among the epochs since recordHistoryLoss.
