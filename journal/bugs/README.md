@@ -3,6 +3,19 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [Copies from the middle of a move of the control group served beside their originals](copies-during-control-move-serve-beside-originals.md)
+- [The promotion of a standby that had just lost a disk failed after 30 s instead of being refused](damaged-standby-promotion-times-out.md)
+- [A `node remove` that fails after its suspension leaves the lag limit lifted](failed-removal-lifts-lag-limit.md) (open)
+- [The setup of two handover scenarios could miss the handover](handover-scenarios-race.md)
+- [A promotion's loss window started in 1969](loss-window-starts-in-1969.md)
+- [A refused `node remove` lifted the lag limit if it named only some of the dead nodes](partial-removal-lifts-lag-limit.md)
+- [Two opposite promotions over a working link fenced both sites](promotion-during-other-promotion-fences-both.md)
+- [A primary with one restored control node of three needs the override](silent-control-node-counts-as-restored.md) (open)
+- [The simulator forgot a standby's lost disks before the primary had admitted it](simulator-forgets-lost-disks-before-admission.md)
+- [The simulator reported two quorums after a standby's majority returned to a backup](simulator-rejects-returned-standby-history.md)
+- [A simulator script needed a control leader during an election](simulator-setup-fails-during-election.md)
+- [A copy of a single site serves beside its original](single-site-copy-serves-beside-original.md) (open)
+- [A promotion just after the standby's start failed with "was down before it had taken over"](starting-voter-fails-promotion.md)
 - [One standby node in a fast crash loop stopped all writes](restarting-standby-node-stops-writes.md)
 - [Commits that only checked conditions filled a disk that was below `min_free_disk`](condition-only-commits-fill-disk.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)
