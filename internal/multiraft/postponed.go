@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"iter"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -51,6 +52,19 @@ func (r *Replica) applyPostponed() {
 
 // ApplyPostponedEntries applies the committed entries of a follower now. The state machine must not call it.
 func (r *Replica) ApplyPostponedEntries() { r.applyPostponed() }
+
+// ApplySoleVoterEntries follows ApplyPostponedEntries. If the replica is its group's only voter, it applies the durable entries up to the next
+// membership change. They are committed, but the commit index is logged lazily, so a restart omits them until an election. The caller must then close the replica.
+func (r *Replica) ApplySoleVoterEntries() {
+	if !slices.Equal(r.applied.Voters, []uint64{r.id}) {
+		return
+	}
+	entries := slices.DeleteFunc(slices.Clone(r.log.recent), func(entry *raftpb.Entry) bool { return entry.GetIndex() <= r.applied.Index })
+	if end := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }); end >= 0 {
+		entries = entries[:end]
+	}
+	r.applyEntries(entries)
+}
 
 func (h *Host) tickPostponed() {
 	h.tickCount++

@@ -257,6 +257,7 @@ func (s *replicaSet) deleteRemovedReplicas() {
 			s.exportBeforeDeletion(r, deleteFiles)
 			continue
 		}
+		r.snapshots.restoreFromBacklog()
 		if len(r.snapshots.held) > 0 && !s.site.isPlacedHere(r.shard) {
 			s.retireReplica(r)
 			continue

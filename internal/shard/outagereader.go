@@ -88,7 +88,12 @@ func (l *leader) needsUnfenceForOutageLogs() bool {
 
 // getApplyLimit returns how far a standby replica may apply the batches in its log.
 func (s *localShard) getApplyLimit() kv.Timestamp {
-	return min(kv.Timestamp(s.getProgress().GetCut()), max(s.getUnloggedEnd(), s.state.GetCheckedTimestamp()))
+	return min(kv.Timestamp(s.getProgress().GetCut()), s.getComparedEnd())
+}
+
+// getComparedEnd returns how far no outage log can contradict the replica's batches.
+func (s *localShard) getComparedEnd() kv.Timestamp {
+	return max(s.getUnloggedEnd(), s.state.GetCheckedTimestamp())
 }
 
 // getUnloggedEnd returns how far the replica's own batches, and no outage log, define the shard's history.

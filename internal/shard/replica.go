@@ -45,7 +45,7 @@ type replica struct {
 	isSuccessor bool
 	// isPolled is set while the replica is in its worker's polledReplicas.
 	isPolled bool
-	// hasRetiredLog is set while a retired replica deletes its log.
+	// hasRetiredLog is set while a retired replica stores its snapshots and deletes its log. Nothing else may use its store meanwhile.
 	hasRetiredLog bool
 	// hasFollowedWithoutVote means that the replica has had a leader that the other voters elected, while its process was unchecked.
 	hasFollowedWithoutVote bool

@@ -11,7 +11,7 @@ import (
 )
 
 // A replica that moves to another node while it holds pinned snapshots is retired: it leaves
-// its Raft group and deletes its log, but serves those snapshots until the last is released.
+// its Raft group, stores those snapshots in its base, deletes its log, and serves them until the last is released.
 // Its shard counts as changing meanwhile.
 
 // retireReplica replaces the deletion of a replica that the placement has dropped.
@@ -22,8 +22,11 @@ func (s *replicaSet) retireReplica(r *replica) {
 	s.stopReplica(r, func() {
 		r.exports.close()
 		r.store.SetRowCacheBytes(0)
-		r.store.Rollback(slices.Max(append(r.store.ListPendingPins(kv.MaxTimestamp), r.store.CheckpointTimestamp())))
-		s.host.DeleteReplica(r.shard, func() { r.hasRetiredLog = false })
+		// Until this job has finished, only the log can restore the snapshots that no checkpoint has reached.
+		r.jobs.run(r.store.MovePinsToBase, func() {
+			r.store.Rollback(r.store.CheckpointTimestamp())
+			s.host.DeleteReplica(r.shard, func() { r.hasRetiredLog = false })
+		})
 	})
 }
 
@@ -56,19 +59,18 @@ func (s *replicaSet) restoreRetiredReplica(shard kv.ShardID) error {
 	return nil
 }
 
-// tickRetiredReplicas moves the snapshots that still need the delta to disk, and closes the replicas without any.
+// tickRetiredReplicas frees the disk space that no snapshot needs, and closes the replicas without any.
 func (s *replicaSet) tickRetiredReplicas() {
 	for _, r := range s.retired {
+		if r.hasRetiredLog {
+			continue
+		}
 		r.snapshots.syncPins()
 		switch {
-		case r.hasRetiredLog || r.jobs.count > 0 || len(s.site.Shards) == 0:
+		case r.jobs.count > 0 || len(s.site.Shards) == 0:
 		case len(r.snapshots.held) == 0 || s.site.isPlacedHere(r.shard):
 			s.closeRetired(r)
 		default:
-			limit, _ := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), s.env.Now())
-			if timestamp, found := r.checkpoints.findPinnedCheckpoint(limit); found {
-				r.checkpoints.startCheckpoint(timestamp)
-			}
 			r.maybeShrinkArchive()
 			r.checkpoints.collectUnpinned()
 		}
@@ -105,7 +107,12 @@ func (s *replicaSet) receiveForRetired(from kv.NodeID, message wire.Message) boo
 		return false
 	}
 	for _, r := range s.retired {
-		if r.shard == shard {
+		switch {
+		case r.shard != shard:
+		case r.hasRetiredLog:
+			// A job may be using the store, and the gateway repeats the request.
+			return r.snapshots.findHeldSnapshot(timestamp, timeline) != nil
+		default:
 			return r.snapshots.findSnapshot(timestamp, timeline) != nil && r.receive(from, message)
 		}
 	}

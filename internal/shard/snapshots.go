@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -39,6 +40,25 @@ func (s *snapshotSet) syncPins() {
 		}
 		return held.pin.isRemoved
 	})
+}
+
+// restoreFromBacklog is syncPins for a replica that is about to close, and cannot wait for the cut. After a restart, a standby's replayed batches
+// are in its backlog until it learns the cut. A readable snapshot is at or below the cut, so they may be applied up to its timestamp.
+func (s *snapshotSet) restoreFromBacklog() {
+	isUnapplied := func(p *pin) bool {
+		return p.receivedAt == 0 && s.state.Mode().Role.IsStandby() && s.isOnTimeline(p.Timeline) && kv.Timestamp(p.Timestamp) > s.state.Applied()
+	}
+	if slices.ContainsFunc(s.table.pins, isUnapplied) {
+		s.raft.ApplySoleVoterEntries()
+	}
+	for _, p := range s.table.pins {
+		if at := kv.Timestamp(p.Timestamp); isUnapplied(p) && at <= min(s.state.ResolvedTimestamp(), s.getComparedEnd()) {
+			if err := s.state.ApplyUpTo(at, math.MaxInt); err != nil {
+				s.jobs.fail(err)
+			}
+		}
+	}
+	s.syncPins()
 }
 
 // pinSnapshot returns nil if the replica has not reached the state of p, or no longer has it.

@@ -51,7 +51,9 @@ func (w *Worker) publishStats() {
 	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas.running), logReaderBytes: w.measureLogReaders()}
 	current.shedCount, current.deltaLimitBytes = w.host.ShedCount(), w.budgets.deltaBytes
 	for _, r := range w.replicas.retired {
-		current.retainedBytes += r.store.MeasureDeltaMemory() + r.store.MeasurePinnedBytes() + r.state.OutcomeBytes()
+		if !r.hasRetiredLog {
+			current.retainedBytes += r.store.MeasureDeltaMemory() + r.store.MeasurePinnedBytes() + r.state.OutcomeBytes()
+		}
 	}
 	if w.budgets.isCheckpointUrgent() {
 		current.urgentCount = 1

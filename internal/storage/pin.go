@@ -140,6 +140,22 @@ func (s *Store) StorePendingPins() error {
 	return nil
 }
 
+// MovePinsToBase is StorePendingPins for a Store that stays open. The snapshots that the base has stored then no longer refer to the delta.
+func (s *Store) MovePinsToBase() error {
+	if err := s.StorePendingPins(); err != nil {
+		return err
+	}
+	storedPins, err := openDurablePins(s.base)
+	for _, stored := range storedPins {
+		if index := slices.IndexFunc(s.pins, func(pinned *PinnedSnapshot) bool { return pinned.name == stored.name }); index >= 0 {
+			s.pins[index].replaceSnapshot(stored.current)
+		} else {
+			stored.current.Close()
+		}
+	}
+	return err
+}
+
 // rebasePins moves the snapshots that the base has not passed to its current view.
 func (s *Store) rebasePins() {
 	for _, pinned := range s.pins {
