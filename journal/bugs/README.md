@@ -3,6 +3,8 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A restart just after a move ended a pinned snapshot](moved-replica-drops-snapshot.md)
+- [An evacuated standby node deleted a pinned snapshot when it returned](returned-node-deletes-snapshot.md)
 - [Copies from the middle of a move of the control group served beside their originals](copies-during-control-move-serve-beside-originals.md)
 - [The promotion of a standby that had just lost a disk failed after 30 s instead of being refused](damaged-standby-promotion-times-out.md)
 - [A `node remove` that fails after its suspension leaves the lag limit lifted](failed-removal-lifts-lag-limit.md) (open)
@@ -177,7 +179,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A late finalization left a shard without a formation](late-finalization-deletes-current-replica.md)
 - [A removal without outage logs ended the cut](removal-without-outage-logs-ends-cut.md)
 - [The dry run of `node recover` omitted the shards and their rollback](dry-run-omits-rollback.md)
-- [An initialized primary votes after a suspension that the standby has not seen (open)](initialized-primary-votes-after-unseen-suspension.md)
+- [An initialized primary voted after a suspension that the standby had not seen](initialized-primary-votes-after-unseen-suspension.md)
 - [A lost range delete did not cover an older lost insert](lost-range-delete-forgets-range.md)
 - [A client that had never reached the primary read a replaced standby](new-client-reads-replaced-standby.md)
 - [A site with new disks voted in place of one that was only cut off](new-instance-votes-two-primaries.md)
