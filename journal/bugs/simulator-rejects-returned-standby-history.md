@@ -20,3 +20,4 @@ The first 12 promotions were refused, and the last forked at or above the confir
 **Still reported.** Seeds 41010966 and 41011176 fail the same check in a standby's re-formed control group, whose placement has three nodes and whose log has one voter.
 That voter is restored, and continues below what its learners have. The checker allows this only if the placement has one voter.
 Both seeds pass all other checks when this one is off for that conflict. The check was not widened, because nobody has reviewed whether such a voter should wait for its learners.
+Seed 41016959 also passes them. There, the conflicting entry was in the uncommitted tail of the returned backup, and the replica that contradicted it had been deleted.
