@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A standby's leader that regains its majority reports a loss window without an end](resumed-leader-opens-loss-window.md) (open)
 - [A restart just after a move ended a pinned snapshot](moved-replica-drops-snapshot.md)
 - [An evacuated standby node deleted a pinned snapshot when it returned](returned-node-deletes-snapshot.md)
 - [Copies from the middle of a move of the control group served beside their originals](copies-during-control-move-serve-beside-originals.md)

@@ -14,7 +14,7 @@
 2. The copies have the same disks and receive the same messages in both runs, so they serve in A only if they serve in B.
 3. The originals receive the same messages in B as in a run without copies, so they cannot stop either.
 
-**Fix to try.** The copies could refuse in both runs, until `standby suspend --allow-unreported-loss` states that the originals are stopped. That has not been attempted.
+**Rejected.** The copies could refuse in both runs, until `standby suspend --allow-unreported-loss` states that the originals are stopped. That was not built.
 Every restore of a single site, and every move of its directories with `cp`, would then need that command, which the manual of 4ec7aff2 does not ask for.
 
 **Tests.** The scenario `single-site-copy-serves-beside-original` is an expected failure.
