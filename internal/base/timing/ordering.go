@@ -53,7 +53,7 @@ const (
 	_ = nonNegative(DiffOutageTimeout - DiffStallTimeout)
 	_ = nonNegative(SameSiteAckTimeout - NodeSilenceTimeout)
 	_ = nonNegative(CrossSiteAckTimeout - LinkTimeout)
-	_ = nonNegative(FeedSourceTimeout - FeedFetchTimeout)
+	_ = nonNegative(FeedSourceTimeout - 2*FeedFetchTimeout)
 )
 
 const (

@@ -81,11 +81,15 @@ func (f *Feed) Next(consumer func(*Window, *pb.Error)) {
 	}
 }
 
-// IsStalled reports whether the feed has long been waiting for its site, so that another may serve it better.
+// IsStalled reports whether the feed has long been waiting for its site or for the link between the sites, so that another site may serve it better.
 func (f *Feed) IsStalled() bool {
 	// Only a primary that has not been superseded can tell that a start will never be reached.
 	if f.fetchers == nil {
 		return f.view.env.Now()-f.openedAt >= timing.FeedStallTimeout
+	}
+	// A shard that is ahead of the position does not keep the consumer waiting.
+	if slices.ContainsFunc(f.fetchers, func(shard *fetcher) bool { return shard.selector.isStalled() && shard.fetched <= f.position.Timestamp }) {
+		return true
 	}
 	return f.position.Timestamp >= f.limit && f.view.env.Now()-f.limitRoseAt >= timing.FeedStallTimeout
 }

@@ -57,8 +57,11 @@ func (f *fetcher) sendRequest(request *wire.FetchChanges) {
 		return
 	}
 	request.Shard, request.After, request.WallTime = uint32(f.shard), uint64(f.fetched), f.wallTime
-	if f.wallTime == 0 && f.isRemote(node) {
-		request.UpTo = min(request.UpTo, f.gap.GetUpTo())
+	if f.isRemote(node) {
+		f.selector.extendTimeout(node)
+		if f.wallTime == 0 {
+			request.UpTo = min(request.UpTo, f.gap.GetUpTo())
+		}
 	}
 	f.view.env.Send(node, request)
 }
@@ -75,7 +78,8 @@ func (f *fetcher) receiveReply(from kv.NodeID, reply *wire.Changes) {
 	}
 	switch {
 	case reply.Status == wire.Changes_PENDING:
-		f.selector.recordPending(from)
+		// Only a replica that is reading its log names an interval.
+		f.selector.recordPending(from, reply.UpTo == 0 && f.isRemote(from))
 	case reply.Status != wire.Changes_FOUND:
 		if reply.Status == wire.Changes_EXPIRED && !f.isRemote(from) && (f.gap == nil || reply.UpTo < f.gap.UpTo) {
 			if f.gap == nil {

@@ -24,6 +24,11 @@ type sourceSelector struct {
 	// lacking has the nodes that do not have the requested commits. expiredCount of them have had them.
 	lacking      []kv.NodeID
 	expiredCount int
+	// asked has the nodes that have got a request within the current timeout.
+	asked []kv.NodeID
+	// deferredTickCount counts the ticks since a node first declined to use the link between the sites. It is valid if isDeferred.
+	deferredTickCount int
+	isDeferred        bool
 }
 
 // isDue reports whether a request should be sent now.
@@ -34,7 +39,7 @@ func (s *sourceSelector) isDue(now time.Duration, isDead func(kv.NodeID) bool) b
 // selectNode returns the node for a request that is sent now, or zero if no candidate can answer.
 func (s *sourceSelector) selectNode(candidates []kv.NodeID, now time.Duration, isDead func(kv.NodeID) bool) kv.NodeID {
 	if !s.isTrying {
-		s.isTrying, s.failingTickCount = true, 0
+		s.isTrying, s.failingTickCount, s.asked = true, 0, nil
 	}
 	first := slices.Index(candidates, s.current)
 	if first < 0 || s.mustMove || s.isWaiting {
@@ -48,6 +53,15 @@ func (s *sourceSelector) selectNode(candidates []kv.NodeID, now time.Duration, i
 	}
 	s.isWaiting, s.dueAt = false, now+timing.FeedRetryDelay
 	return 0
+}
+
+// extendTimeout leaves time for the first request to node to time out, and for the next candidate to be asked.
+// So no number of slow or silent nodes ends a feed before it has asked the others.
+func (s *sourceSelector) extendTimeout(node kv.NodeID) {
+	if !slices.Contains(s.asked, node) {
+		s.asked = append(s.asked, node)
+		s.failingTickCount = min(s.failingTickCount, int((timing.FeedSourceTimeout-2*timing.FeedFetchTimeout)/timing.TickInterval))
+	}
 }
 
 // recordSuccess makes the next request go to node at once, unless that node is behind.
@@ -71,8 +85,11 @@ func (s *sourceSelector) recordFailure(node kv.NodeID, status wire.Changes_Statu
 	}
 }
 
-// recordPending makes node get the request again.
-func (s *sourceSelector) recordPending(node kv.NodeID) {
+// recordPending makes node get the request again. isDeferred means that node has made no progress with it.
+func (s *sourceSelector) recordPending(node kv.NodeID, isDeferred bool) {
+	if isDeferred != s.isDeferred {
+		s.isDeferred, s.deferredTickCount = isDeferred, 0
+	}
 	if s.isTrying = false; node == s.current {
 		s.isWaiting, s.dueAt = false, 0
 	}
@@ -80,7 +97,15 @@ func (s *sourceSelector) recordPending(node kv.NodeID) {
 
 func (s *sourceSelector) restartTimeout() { s.failingTickCount = 0 }
 
-func (s *sourceSelector) tick() { s.failingTickCount++ }
+func (s *sourceSelector) tick() {
+	s.failingTickCount++
+	s.deferredTickCount++
+}
+
+// isStalled reports whether the other site has long deferred the request. That never times out.
+func (s *sourceSelector) isStalled() bool {
+	return s.isDeferred && s.deferredTickCount >= int(timing.FeedStallTimeout/timing.TickInterval)
+}
 
 // hasTimedOut counts ticks instead of time, because a pause of this process shows nothing about the other nodes.
 func (s *sourceSelector) hasTimedOut() bool {
