@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -28,7 +30,8 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 // closingState remembers the records that a leader has appended last.
 type closingState struct {
 	closed kv.Timestamp
-	// closeTime is the monotonic time that the wall time in the record of closed corresponds to.
+	// wallTime is in the record of closed, and corresponds to the monotonic closeTime.
+	wallTime  int64
 	closeTime time.Duration
 	// fetchWallTime and the clock origins are those of the last wire.FreshEpoch.
 	fetchWallTime, minClockOrigin, maxClockOrigin int64
@@ -87,7 +90,12 @@ func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp) {
 func (l *primaryLeader) appendClose(timestamp kv.Timestamp, earliestWallTime int64, closeTime time.Duration) (wallTime int64) {
 	c, now := &l.closing, l.env.Now()
 	wallTime = wire.ClampWallTime(l.env.WallTime(), now, c.minClockOrigin, c.maxClockOrigin) - int64(now-closeTime)
-	c.closed, c.closeTime = timestamp, closeTime
+	// A feed dates a commit by the earliest of the later records that it has fetched, so all feeds agree only if the times ascend.
+	// Two readings or two leaders' clocks differ slightly. A larger step corrects a wrong clock, whose time must not persist.
+	if previous := cmp.Or(c.wallTime, l.state.GetPreviousWallTime(l.state.Closed())); previous-wallTime < int64(timing.MaxCloseGap) {
+		wallTime = max(wallTime, previous)
+	}
+	c.closed, c.closeTime, c.wallTime = timestamp, closeTime, wallTime
 	c.unusedCount++
 	l.appendRecords().AddClose(timestamp, earliestWallTime, wallTime)
 	return wallTime

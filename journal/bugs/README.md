@@ -23,6 +23,9 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [Commits that only checked conditions filled a disk that was below `min_free_disk`](condition-only-commits-fill-disk.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)
 - [A `node remove` that lacked the override left the lag limit lifted](removal-without-override-lifts-lag-limit.md)
+- [Two feeds dated a commit microseconds apart](feeds-date-commit-differently.md)
+- [A feed expired before it had asked every node of the other site, or waited for that site without a stall](feed-skips-remote-nodes.md)
+- [Slow Java callbacks take one thread each](java-callback-threads-unbounded.md)
 - [A feed reported an expired history without having asked the other site](feed-expires-before-asking-other-site.md)
 - [A node that had missed the fence reported a lost commit through `Resolve`](paused-node-resolves-lost-commit.md)
 - [`restore --dry-run` reported damage while the backup completed or removed a base](dry-run-reports-changing-base-as-damage.md)

@@ -347,7 +347,7 @@ type Changes struct {
 	Incarnation         uint64 `protobuf:"fixed64,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The concatenation of AppendCommit encodings in commit order, with the mutations that pass the filter.
 	Commits []byte `protobuf:"bytes,9,opt,name=commits,proto3" json:"commits,omitempty"`
-	// Ascending timestamps above after, and the primary's wall times after their issue.
+	// Ascending timestamps above after, and the primary's wall times after their issue. If there is none, an empty interval has after itself.
 	SampleTimestamps []uint64 `protobuf:"varint,10,rep,packed,name=sample_timestamps,json=sampleTimestamps,proto3" json:"sample_timestamps,omitempty"`
 	SampleWallTimes  []int64  `protobuf:"fixed64,11,rep,packed,name=sample_wall_times,json=sampleWallTimes,proto3" json:"sample_wall_times,omitempty"`
 	// The replica has not applied the request's up_to.

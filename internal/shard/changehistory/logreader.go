@@ -55,8 +55,9 @@ func (r *logReader) fetchCommits(log Log, request *wire.FetchChanges, reply *wir
 			r.logIndex, reply.Status = last, wire.Changes_PENDING
 		}
 	}
-	if end := min(upTo, r.replay.GetEnd()); end > after || upTo == after {
-		reply.UpTo = uint64(max(end, after))
+	// Even an empty interval needs the wall times at its end.
+	if end := min(upTo, r.replay.GetEnd()); end > after || end == after && upTo == after {
+		reply.UpTo = uint64(end)
 		reply.Commits = encodeCommits(selectCommits(r.replay.GetState(), request, reply), request.Filter)
 	}
 	return nil

@@ -46,6 +46,10 @@ func selectCommits(state *shardstate.State, request *wire.FetchChanges, reply *w
 			break
 		}
 	}
+	// A feed dates its start by the earliest sample of any shard, and no later commit below that. So a shard whose history ends there needs one too.
+	if wallTime := state.GetWallTime(after); len(reply.SampleTimestamps) == 0 && upTo == after && wallTime != 0 {
+		reply.SampleTimestamps, reply.SampleWallTimes = []uint64{request.After}, []int64{wallTime}
+	}
 	reply.Status, reply.UpTo = wire.Changes_FOUND, uint64(upTo)
 	return commits[:sort.Search(len(commits), func(index int) bool { return commits[index].Timestamp > upTo })]
 }
