@@ -76,8 +76,8 @@ var outageMutants = []mutant{
 	},
 	{
 		name: "P6 a node without a link keeps its streams", test: "TestOutageLogsOutlastPrimaryRestart",
-		original:    `leader == 0 || m.needsLogForLink(leader) {`,
-		replacement: `leader == 0 {`,
+		original:    `leader == 0 || m.needsLogForLink(leader);`,
+		replacement: `leader == 0;`,
 	},
 	{
 		name: "P6 a data stall between the sites is ignored", test: "TestWritesOutlastDataStallBetweenSites",
