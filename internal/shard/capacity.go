@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -43,10 +44,16 @@ func (b *budgets) acceptsOnlyDeletes() bool { return b.isDiskSpaceLow && !b.isDe
 // hasSpaceForReads reports whether the log may take the read keys and ranges of a cross-shard prepare, which its record holds.
 // The remaining space is for deletes: a transaction without writes gets none, and one that mostly reads only the first half.
 func (b *budgets) hasSpaceForReads(request *wire.Prepare) bool {
-	if request.HasNoWrites {
+	if request.HasNoWrites && !isJobCheck(request) {
 		return !b.isDiskSpaceLow
 	}
 	return !b.isDiskSpaceCritical || measureReadBytes(request) <= 2*len(request.Mutations)+maxExtraReadBytes
+}
+
+// isJobCheck reports whether request reads only a few job rows, as the commit does without which a deletion job cannot finish.
+func isJobCheck(request *wire.Prepare) bool {
+	return len(request.ReadRanges) == 0 && measureReadBytes(request) <= maxExtraReadBytes &&
+		!slices.ContainsFunc(newClaim(request).ReadKeys, func(key []byte) bool { return !kv.IsJobKey(key) })
 }
 
 // measureReadBytes returns the size of the keys and ranges that request has read, without the ranges that it deletes.

@@ -17,6 +17,8 @@ func TestLowDiskSpaceLimitsLoggedReads(t *testing.T) {
 		readKey, deletedKey   string
 	}{
 		"no writes":                           {readKey: "read", isRefused: true},
+		"no writes, a long job key":           {readKey: kv.JobKeyPrefix + longKey, isRefused: true},
+		"critical, the check of a job":        {isCritical: true, readKey: kv.JobKeyPrefix + "delete"},
 		"a delete with large reads":           {readKey: longKey, deletedKey: "deleted"},
 		"critical, a delete with small reads": {isCritical: true, readKey: "read", deletedKey: "deleted"},
 		"critical, a delete of its read key":  {isCritical: true, readKey: longKey, deletedKey: longKey},

@@ -8,6 +8,9 @@
 
 **Fix.** Below `min_free_disk`, a leader refuses a cross-shard prepare of a transaction without writes. One delete would evade that, so below half of it, a prepare's reads may take only twice the size of its deletes, plus 1 KiB.
 
+**Regression.** The first version also refused the commit of conditions with which a job finishes, so `delete --prefix` failed after its last row while space was low (`TestPrefixDeletionWorksWithLowDiskSpace`).
+A prepare that reads only job rows, with up to 1 KiB of keys, is now accepted.
+
 **Options.**
 
 | Option | Verdict |
