@@ -30,7 +30,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 		// The other site may be starting its timeline, and a sibling of that would fence both.
 		return nil, TransientError{fmt.Errorf("site %q has offered a handover, and the other site answers: wait for the result of the switchover", t.state.Site)}
 	}
-	if t.needsVoteOfPromotingSite() {
+	if t.awaitsRemotePromotion() {
 		// The same applies to the timeline of that promotion.
 		return nil, TransientError{fmt.Errorf("site %q has fenced itself for the promotion of the other site, which answers: wait for its result", t.state.Site)}
 	}
@@ -69,11 +69,10 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	return procedure, nil
 }
 
-// needsVoteOfPromotingSite reports whether the other site is being promoted, and is the only arbiter that could accept this site's claim.
-// A takeover without its vote requires the same silence that makes the result false, so waiting delays none.
-func (t *transition) needsVoteOfPromotingSite() bool {
+// awaitsRemotePromotion reports whether the other site answers and is being promoted, and no witness could order the two claims.
+func (t *transition) awaitsRemotePromotion() bool {
 	isRemotePromoting := t.state.Fence.GetCause() == wire.Fence_PROMOTION && t.state.Remote.GetPromotionId() != 0
-	return isRemotePromoting && t.usesArbiterRecord() && t.isRemoteVoting() && t.isLinkTwoWay() && !t.isOnlyArbiter() && !t.mayWitnessAcceptClaim()
+	return isRemotePromoting && t.usesArbiterRecord() && t.isRemoteVoting() && t.isLinkTwoWay() && !t.mayWitnessAcceptClaim()
 }
 
 // confirmPrimary answers a promotion request on a site that is already the current primary.

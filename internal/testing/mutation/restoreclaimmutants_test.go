@@ -59,7 +59,7 @@ func init() {
 		},
 		{
 			name: "a promotion races that of the other site", test: "TestPromotionWaitsForOtherPromotionOnlyWhileThatSiteAnswers",
-			original:    `if t.needsVoteOfPromotingSite() {`,
+			original:    `if t.awaitsRemotePromotion() {`,
 			replacement: `if false {`,
 		},
 		{
