@@ -19,7 +19,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A simulator script needed a control leader during an election](simulator-setup-fails-during-election.md)
 - [A copy of a single site serves beside its original](single-site-copy-serves-beside-original.md) (open)
 - [A promotion just after the standby's start failed with "was down before it had taken over"](starting-voter-fails-promotion.md)
-- [One standby node in a fast crash loop stopped all writes](restarting-standby-node-stops-writes.md)
+- [One standby node in a fast crash loop stops all writes](restarting-standby-node-stops-writes.md) (open)
 - [Commits that only checked conditions filled a disk that was below `min_free_disk`](condition-only-commits-fill-disk.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)
 - [A `node remove` that lacked the override left the lag limit lifted](removal-without-override-lifts-lag-limit.md)
