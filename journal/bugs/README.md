@@ -21,6 +21,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A promotion just after the standby's start failed with "was down before it had taken over"](starting-voter-fails-promotion.md)
 - [One standby node in a fast crash loop stops all writes](restarting-standby-node-stops-writes.md) (open)
 - [Commits that only checked conditions filled a disk that was below `min_free_disk`](condition-only-commits-fill-disk.md)
+- [A bulk delete below `min_free_disk` fills the disk](bulk-delete-fills-disk.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)
 - [A `node remove` that lacked the override left the lag limit lifted](removal-without-override-lifts-lag-limit.md)
 - [Two feeds dated a commit microseconds apart](feeds-date-commit-differently.md)
