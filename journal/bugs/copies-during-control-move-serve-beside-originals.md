@@ -21,4 +21,4 @@ A stalled log holds the scenarios' move open, because a network delay left a win
 
 **Changed test.** The fix shifted the end of a move in `TestFormerMajorityDeniesCommitOnlyWithoutEvidence`, so that a message with the last state was in flight when the case "no evidence" cut its links.
 It reached a reverted node 1 ms after its start. The script now lets such messages arrive before it starts the nodes, and its checks are unchanged.
-That node, which was waiting for its observers, still denied the commit after the false override. Whether a waiting node should remember one such message has not been examined.
+That node, which was waiting for its observers, still denied the commit after the false override. That is open, and `TestFormerMajorityRemembersOneSiteUpdate` is its expected failure. Remembering the state's version has not been tried.

@@ -58,6 +58,19 @@ func TestFormerMajorityDeniesCommitOnlyWithoutEvidence(t *testing.T) {
 	}
 }
 
+// A node that awaits its observers discards a later state, and has no other evidence when the false override follows.
+func TestFormerMajorityRemembersOneSiteUpdate(t *testing.T) {
+	t.Parallel()
+	options, hasDelivered := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}, false
+	knownissue.RequireFailure(t, "^P2 outcome.*and then got resolve", checkScriptAlone(options, func(s *simulation, p *process) {
+		s.resolveOnFormerMajority(p, false, func(_ *machine, message wire.Message) bool {
+			isFirstUpdate := !hasDelivered && message.Kind() == (*wire.SiteUpdate)(nil).Kind()
+			hasDelivered = hasDelivered || isFirstUpdate
+			return isFirstUpdate
+		})
+	}))
+}
+
 func (s *simulation) resolveOnFormerMajority(p *process, reachesObserver bool, isDelivered func(peer *machine, message wire.Message) bool) {
 	// A gateway refuses an ID above its newest epoch, so the ID precedes the backups.
 	topology := s.callUnrecorded(p, s.machines[0], &pb.Request{GetTopology: &pb.GetTopologyRequest{}}).GetGetTopology()
@@ -66,7 +79,7 @@ func (s *simulation) resolveOnFormerMajority(p *process, reachesObserver bool, i
 		if slices.Contains(majority, from) {
 			from, to = to, from
 		}
-		return !slices.Contains(majority, from) && slices.Contains(majority, to) && !isDelivered(from, message)
+		return !slices.Contains(majority, from) && slices.Contains(majority, to) && (to.instance == nil || !isDelivered(from, message))
 	})
 	// dropMessages spares messages in flight, such as the state that ends the move. They must arrive while the nodes are down.
 	p.sleep(s.scenario.siteLatency)

@@ -47,10 +47,15 @@ run_step run_cli import --without-standby "$directory/rows.jsonl"
 book_berths second
 run_step run_cli local link --heal --between east,west,witness
 wait_until has_status_text 'the primary has lost commits'
-# If the first bookings took over a second, the sites have disenrolled the silent witness, so only a stopped east can be replaced.
-run_step run_cli local kill east
-run_step run_cli promote --force --allow-unreported-loss --site west
-run_step run_cli local restart east
+if poll_until 10 is_witness_voting west; then
+	run_step run_cli promote --force --site west
+else
+	# Slow first bookings let the sites disenroll the silent witness. Only a stopped east can then be replaced.
+	grep --quiet 'is_enrolled=false' <(grep 'record changed' "$cluster/logs/witness.log" | tail -n 1) || report_setup_error "the enrolled witness does not vote"
+	run_step run_cli local kill east
+	run_step run_cli promote --force --allow-unreported-loss --site west
+	run_step run_cli local restart east
+fi
 set_west_faults '{}'
 run_step run_cli local link --bandwidth 400KB --from east
 cli_timeout_seconds=5 run_cli rejoin --site east
