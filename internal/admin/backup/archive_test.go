@@ -185,6 +185,27 @@ func TestTimestampOfTwoHistoriesIsRefused(t *testing.T) {
 	a.requireRefusal(changelog.Point{Timestamp: 135}, "names no commit")
 }
 
+func TestTimestampOfALostChainIsRefusedAfterPruning(t *testing.T) {
+	// A record of 4ec7aff2 has no End.
+	for _, end := range []client.Timestamp{130, 0} {
+		a := newTestArchive(t, testStartTime)
+		a.end.Timestamp, a.last.LostChains = 100, []changelog.LostChain{{Chain: 1, KeptUpTo: 110, End: end}}
+		a.addChain()
+		require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute))
+		require.NoFileExists(t, a.getSegmentPath(13))
+		for _, timestamp := range []client.Timestamp{110, 120, 130} {
+			if end == 0 {
+				a.requireState(changelog.Point{Timestamp: timestamp}, timestamp)
+			} else {
+				a.requireRefusal(changelog.Point{Timestamp: timestamp}, "is ambiguous")
+			}
+		}
+		a.requireRefusal(changelog.Point{Timestamp: 135}, "names no commit")
+		a.requireState(changelog.Point{Timestamp: 140}, 140)
+		a.requireState(changelog.Point{Time: a.end.Time.Add(-time.Minute)}, 139)
+	}
+}
+
 func TestVerifyReadsOlderBasesAndSegments(t *testing.T) {
 	require.NoError(t, verifyLocation(t, newTestArchive(t, testStartTime).directory))
 	for _, name := range []string{"base/000000000002/shard-0000-000000", "base/000000000006/manifest.json", "log/000000000003"} {

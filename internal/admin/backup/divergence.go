@@ -152,7 +152,7 @@ func ListLostChains(ctx context.Context, db *client.Client, log changelog.Log, l
 		if count := len(found); count > 0 && found[count-1].Chain == last.Chain {
 			found[count-1].KeptUpTo = max(found[count-1].KeptUpTo, min(divergence.KeptUpTo, last.End.Timestamp))
 		} else if divergence.KeptUpTo < last.End.Timestamp {
-			found = append(found, changelog.LostChain{Chain: last.Chain, KeptUpTo: divergence.KeptUpTo})
+			found = append(found, changelog.LostChain{Chain: last.Chain, KeptUpTo: divergence.KeptUpTo, End: last.End.Timestamp})
 		}
 		if !divergence.IsFirstLost {
 			break

@@ -98,7 +98,10 @@ func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State,
 	}
 	if len(covering) > 0 {
 		window := covering[len(covering)-1]
-		// The history before a gap may have issued timestamps above the end of its log. Its lost commits outlast its window in LostChains.
+		if err := window.checkNotReissued(point); err != nil {
+			return nil, err
+		}
+		// The history before a gap may have issued timestamps above the end of its log. LostChains records the gap after that log has expired.
 		followsGap := window.last.Chain != windows[0].last.Chain || len(window.last.LostChains) > 0
 		for _, base := range slices.Backward(window.bases) {
 			state, err := a.findStateAfter(ctx, base, point)
@@ -111,6 +114,17 @@ func (a *Archive) FindState(ctx context.Context, point changelog.Point) (*State,
 		}
 	}
 	return nil, errors.Join(fmt.Errorf("%s does not cover %s: it covers %s", a.store, point, formatWindows(windows)), a.joinBaseErrors(0))
+}
+
+// checkNotReissued returns an error if point is a timestamp in the lost part of an earlier chain, which may have no window.
+// The range includes KeptUpTo, because an undo from the first lost timestamp looks up its predecessor.
+func (w Window) checkNotReissued(point changelog.Point) error {
+	for _, lost := range w.last.LostChains {
+		if point.Time.IsZero() && lost.KeptUpTo <= point.Timestamp && point.Timestamp <= lost.End {
+			return fmt.Errorf("%s is ambiguous, because both the period %s and a lost history that reached %s cover it: pass a time", point, w, changelog.Point{Timestamp: lost.End})
+		}
+	}
+	return nil
 }
 
 // hasRepeatedTimestamps reports whether a window belongs to a history that has issued those of its predecessor again.

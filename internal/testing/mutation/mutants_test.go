@@ -1126,6 +1126,11 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "Backup: a timestamp of a pruned lost chain selects the later history", test: "TestTimestampOfALostChainIsRefusedAfterPruning",
+		original:    `point.Timestamp <= lost.End`,
+		replacement: `false`,
+	},
+	{
 		name: "Backup: lost commits count as later changes", test: "TestUndoIgnoresCommitsThatAPromotionHasLost",
 		original:    `last.Sequence, end.KeptUpTo`,
 		replacement: `last.Sequence, math.MaxUint64`,

@@ -38,6 +38,8 @@ type Header struct {
 type LostChain struct {
 	Chain    uint64           `json:"chain"`
 	KeptUpTo client.Timestamp `json:"kept_up_to"`
+	// End is the timestamp at which the chain's last readable segment ends. It is zero if 4ec7aff2 or an earlier release has written the record.
+	End client.Timestamp `json:"end,omitempty"`
 }
 
 // ComputeDigest identifies the segment together with all its predecessors. It is empty for a Header without a chain.
