@@ -19,7 +19,12 @@ func startFanOutClient(t *testing.T, responses script) (*fakeCluster, *Client) {
 			node.acceptsFanOut, node.topology.ReplicaShards = true, []uint32{0, 1}
 		}
 	})
-	return cluster, cluster.openClient(t, Config{MaxAttempts: 1})
+	db := cluster.openClient(t, Config{MaxAttempts: 1})
+	// A connection has its routes before it has recorded the flags of the same message.
+	waitUntil(t, "the leaders accept a fan-out", func() bool {
+		return !slices.ContainsFunc(db.pool.routes.Load().primary.connections, func(conn *connection) bool { return !conn.acceptsFanOut.Load() })
+	})
+	return cluster, db
 }
 
 func TestDirectReadNeedsNewerReportWithoutHigherTerm(t *testing.T) {
