@@ -1,11 +1,16 @@
 package shard_test
 
 import (
+	"cmp"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 func (n *testNode) hasLog() bool {
@@ -81,4 +86,45 @@ func TestSupersededReplicaKeepsSnapshotBeforeItKnowsCut(t *testing.T) {
 			c.requirePinnedValue(former, pin, "pinned")
 		})
 	}
+}
+
+// checkSnapshotAfterEvacuation evacuates node 4, starts it with its disk, and then places the shard on finalNode.
+func checkSnapshotAfterEvacuation(t *testing.T, finalNode uint32) error {
+	c := newClusterWithDurablePins(t)
+	former := c.getNode(4)
+	pin := c.pinValue("pinned", former)
+	// The checkpoint gives the base a log position of the former group.
+	c.truncateLogs()
+	c.crash(former)
+	var formation *wire.Formation
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		request, isRequest := message.(*wire.FormationRequest)
+		formation = cmp.Or(formation, request.GetFormation())
+		return isRequest
+	}
+	c.updateSite(c.standby, func(state *wire.SiteState) {
+		state.DeploymentVersion, state.MembershipTarget = uint32(version.V5), &wire.MembershipTarget{Lost: []uint32{4}}
+		state.Shards = []*wire.Placement{{Nodes: []uint32{5}, PreviousVoters: []uint32{4}}}
+	})
+	c.waitUntil("node 5 requests a formation", time.Minute, func() bool { return formation != nil })
+	c.updateSite(c.standby, func(state *wire.SiteState) { state.SetFormation(formation) })
+	c.waitForVoters(c.standby, 5)
+	c.updateSite(c.standby, func(state *wire.SiteState) { state.MembershipTarget, state.Shards[0].PreviousVoters = nil, nil })
+	c.start(former)
+	c.waitUntil("the evacuated replica deletes its log", 30*time.Second, func() bool { return !former.hasLog() })
+	c.requirePinnedValue(former, pin, "pinned")
+	c.updateSite(c.standby, func(state *wire.SiteState) {
+		state.Shards[0].Nodes, state.Shards[0].PreviousVoters = []uint32{finalNode}, []uint32{5}
+	})
+	c.waitForVoters(c.standby, finalNode)
+	if c.countPinnedViews(former) == 0 {
+		return errors.New("node 4 has deleted the pinned snapshot")
+	}
+	c.requirePinnedValue(former, pin, "pinned")
+	return nil
+}
+
+func TestSnapshotSurvivesMoveBackToEvacuatedNode(t *testing.T) {
+	require.NoError(t, checkSnapshotAfterEvacuation(t, 6))
+	knownissue.RequireFailure(t, "^node 4 has deleted the pinned snapshot$", checkSnapshotAfterEvacuation(t, 4))
 }

@@ -25,8 +25,12 @@ The tester's load with repeated switchovers then had no difference among 27,788 
 
 **Failed attempt.** Consumers that resumed after every batch, alternating between the sites, did not show the second cause on processes in four runs.
 
-**Rejected on paper.** Raising a record by any amount would keep the time of a clock that was an hour ahead for an hour after its correction. So a wrong clock that the other clocks do not correct, and that steps back by 0.1 s or more, can still make feeds differ around that step.
+**Rejected on paper.** Raising a record by any amount would keep the time of a clock that was an hour ahead for an hour after its correction.
+
+**Open.** A wrong clock that the other clocks do not correct, and that steps back by 0.1 s or more, still makes feeds differ around that step.
+A replay has fetched the records after the step, and dates the commits before it earlier than a live feed has. Only a unit test of the merger shows that, with a step of 1 s.
 
 **Cost.** After a small step back, commits share the previous record's time for less than 0.1 s. No format changes. Leaders and replicas of earlier releases keep both faults.
 
 **Tests.** `shard`: `TestCloseTimesAscendUnlessClockIsCorrected` and `TestFeedThatStartsAtEndOfHistoryGetsItsTime`. `changehistory`: `TestEmptyIntervalIsAnsweredOnlyOnceReplayHasReachedIt`. Each has a mutant.
+`feed`: the expected failure `TestFeedsAgreeOnCommitTimesAroundClockStep`.

@@ -15,6 +15,7 @@ That case needs a base at the fork itself that names the new timeline, and three
 
 **Cost.** Once a backup has recorded lost commits before a gap, a timestamp that names no commit needs a time for good, not only until that period expires. So does every timestamp in the lost range. If restored disks return a deployment to an earlier timeline than the one on which the chain ended, that range has all later timestamps of the earlier timeline.
 
-**Limit.** A lost commit above the end of the log [cannot be told from a later commit with its timestamp](timestamp-of-unlogged-commit.md). If the log ended before the restored disks' state, it continues without a gap, and neither it nor the deployment has any record of the lost history. A record that 4ec7aff2 has written or copied has no end, so N only has to name a commit.
+**Open.** A lost commit above the end of the log [cannot be told from a later commit with its timestamp](timestamp-of-unlogged-commit.md). If the log ended before the restored disks' state, it continues without a gap, and neither it nor the deployment has any record of the lost history. A record that 4ec7aff2 has written or copied has no end, so N only has to name a commit.
 
 **Tests.** Scenario `restore-timestamp-of-pruned-history`. `backup`: `TestTimestampOfALostChainIsRefusedAfterPruning`, `TestTimestampAboveAForkMustNameACommitAfterPruning`.
+The open cases have the expected failures `TestReissuedTimestampOfUnloggedCommitIsRefused` and `TestReissuedTimestampOfLostChainWithoutEndIsRefused`.

@@ -14,6 +14,6 @@ as after a link cut: the commit index is logged lazily, and a superseded replica
 
 **Cost.** The worker's loop applies that part of the backlog in one step.
 
-**Not changed.** A removed replica whose shard is still placed on its node is deleted with its snapshots, because its successor cannot start from a diverged base.
+**Not changed.** A removed replica whose shard is still placed on its node is [deleted with its snapshots](move-back-deletes-snapshot.md), because its successor cannot start from a diverged base.
 
 **Tests.** `shard`: `TestSupersededReplicaKeepsSnapshotBeforeItKnowsCut`. The scenario `evacuated-node-drops-snapshot`.

@@ -8,6 +8,9 @@
 
 **Fix.** That is required in every period after a gap.
 
-**Cost.** Other points there need a time. A lost commit whose timestamp a later commit has too cannot be detected.
+**Cost.** Other points there need a time.
 
-**Tests.** `backup`: `TestTimestampAfterAGapMustNameACommit`.
+**Open.** If a later commit has the lost one's timestamp too, `restore` loads the later history. The log has no record of the lost commit.
+Once the lost period has expired, the same holds for a logged commit [whose loss 4ec7aff2 has recorded](restore-timestamp-of-pruned-history.md).
+
+**Tests.** `backup`: `TestTimestampAfterAGapMustNameACommit`, and the expected failure `TestReissuedTimestampOfUnloggedCommitIsRefused`.

@@ -1,0 +1,20 @@
+# A shard that moves back to its evacuated node deletes a pinned snapshot
+
+**Open.**
+
+**Found by** an independent tester (a model), on snapshots. 4ec7aff2 has it too.
+
+**Symptom.** A node of a one-replica standby returned with its disk after an evacuation, and [served an open snapshot](returned-node-deletes-snapshot.md). The site gave it shards again after `rereplication_delay`, or a minute if that is less.
+Reads of the snapshot then got `SNAPSHOT_EXPIRED` for good, in 3 of 3 runs with 24 shards. `site set-replicas 3` has the same effect.
+
+**Cause.** A replica that is placed on the node again reuses the retired base. If that has a checkpoint, its log position is from the superseded formation, so the leader orders a rebuild, which destroys the base with its pins.
+The scenario `evacuated-node-drops-snapshot` misses that: its bases have no checkpoint, and the rebalancing selects other shards.
+
+**Rejected on paper.**
+
+- Keeping the replica retired until its snapshots end would stall the move, and so a second evacuation, for as long as a client renews one.
+- Setting the base aside needs two bases of one shard on a node. The storage engine and the stored pins name a base by its shard alone, so that changes the format on disk.
+
+**Not tried.** The automatic rebalancing could skip a node that holds snapshots. Nodes report those only during a removal, and a second evacuation or an operator's move would still delete them.
+
+**Test.** `shard`: `TestSnapshotSurvivesMoveBackToEvacuatedNode`, an expected failure.
