@@ -58,6 +58,8 @@ type leader struct {
 	formationRequests []*wire.FormationRequest
 	// unadoptedState is the newest state that a node has sent and the group may lack, or nil.
 	unadoptedState *wire.SiteState
+	// isRestoredSoleVoter is the result of isUnlistedRestoredVoter at the start of the leadership.
+	isRestoredSoleVoter bool
 	// reply is sent when the state in flight has been applied.
 	reply *deferredReply
 	// procedureID has been the site procedure since procedureSeenAt.
@@ -85,6 +87,7 @@ type leader struct {
 func newLeader(node *nodeView, g *group) *leader {
 	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true, replacements: map[uint32]shardEntry{}}
 	l.isUnvouched = node.isHeld()
+	l.isRestoredSoleVoter = node.isUnlistedRestoredVoter(g)
 	l.sequencer = sequencer.New(node.env, g.replica, g.propose)
 	node.takeContinuity(l.term)
 	l.promotableAt = node.findLastPromotableTime()

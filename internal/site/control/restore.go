@@ -29,6 +29,10 @@ func (a *Agent) getRestoreStatus() detector.RestoreStatus {
 
 func (a *Agent) updateRestoreCheck() {
 	evidence := restorecheck.Evidence{HasState: a.hasState, IsStateConfirmed: a.isStateConfirmed, IsCheckedByOtherSite: a.isCheckedByOtherSite}
+	if a.leader != nil && a.leader.hasUnrecordedRestore(a.state) {
+		// Learners cannot check a sole voter, so its mark must outlast a crash until the state records the restore.
+		evidence.IsStateConfirmed = false
+	}
 	if a.restore.UpdateMarks(a.state, evidence) {
 		a.publishLiveness()
 		a.sendHeartbeats(true)

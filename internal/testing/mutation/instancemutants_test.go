@@ -12,5 +12,15 @@ func init() {
 			original:    `return !record.HasEnrolledWitness() && (needsLeases || isStandbyEmpty)`,
 			replacement: `return needsLeases || isStandbyEmpty || t.getRole().IsStandby()`,
 		},
+		{
+			name: "A8 a restored sole control voter keeps its vote", test: "TestRestoredSoleControlVoterHasNoVote",
+			original:    `l.isRestoredSoleVoter = node.isUnlistedRestoredVoter(g)`,
+			replacement: `l.isRestoredSoleVoter = false`,
+		},
+		{
+			name: "H7 a restored sole control voter trusts its cut", test: "TestRestoredSoleControlVoterIsNotPromotedBelowItsCut",
+			original:    `if l.hasUnrecordedRestore(next) {`,
+			replacement: `if false {`,
+		},
 	}...)
 }

@@ -34,8 +34,8 @@ func init() {
 		},
 		{
 			name: "A8 a restored standby keeps its vote", test: "TestStandbyOnReplacedDisksHasNoVote",
-			original:    `return hasStandbyVote && n.hasRestoredGroup(state) &&`,
-			replacement: `return false && hasStandbyVote && n.hasRestoredGroup(state) &&`,
+			original:    `return hasStandbyVote && l.hasRestoredGroup(state) &&`,
+			replacement: `return false && hasStandbyVote && l.hasRestoredGroup(state) &&`,
 		},
 		{
 			name: "A8 a restored primary's vote binds its originals", test: "TestRestoredPrimaryAloneDecidesNoPromotion",
