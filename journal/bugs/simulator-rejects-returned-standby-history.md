@@ -11,13 +11,18 @@ That backup had the highest last term and was elected. A replica replayed its en
 At seed 54, the primary was stopped at 13 times from 0 to 5 s after the restore, and the standby was promoted with the override.
 The first 12 promotions were refused, and the last forked at or above the confirmed cut. All 13 runs passed the final checks.
 
-**Fix.** A standby's group may continue the history of a returned backup once no majority of the disks that replaced it is intact. A primary may not, nor may a restored minority.
+**Fix.** A standby's group may continue the history of a returned backup once no majority of the voters' disks that replaced it is intact. A primary may not, nor may a restored minority.
 
 **A failed attempt.** The first correction only stopped counting a deleted replica as a holder. Seed 41004958 replays the entries on another node before that deletion.
 
-**Test.** `TestOnlyRestoredStandbyMajorityMayContinueReturnedHistory` has the allowed case and four that must still fail.
+**Too wide.** The next one counted learners and unsynced disks, so two intact voters among four disks passed for a lost quorum, as a reviewer (a model) found.
+The checker now derives each entry's voters from the changes of members in its history.
 
-**Still reported.** Seeds 41010966 and 41011176 fail the same check in a standby's re-formed control group, whose placement has three nodes and whose log has one voter.
-That voter is restored, and continues below what its learners have. The checker allows this only if the placement has one voter.
-Both seeds pass all other checks when this one is off for that conflict. The check was not widened, because nobody has reviewed whether such a voter should wait for its learners.
-Seed 41016959 also passes them. There, the conflicting entry was in the uncommitted tail of the returned backup, and the replica that contradicted it had been deleted.
+**Test.** `TestOnlyRestoredStandbyMajorityMayContinueReturnedHistory` has the allowed cases and seven that must still fail.
+
+**Three more seeds,** at 970928af. In 41016959, both disks of a group of two were restored. The conflicting entry was in the uncommitted tail of a backup, and the replica that contradicted it had been rebuilt.
+Such a replica no longer counts as a holder once a standby has lost the majority of that entry's disks. Extending the returned history instead took three rules, and still reported the seed.
+
+In 41010966 and 41011176, the restored founder of a re-formed group was still its only voter, and continued below its learners. Both seeds restore most of the placement, which the site notices.
+Restoring that voter alone [lost a confirmed cut](restored-sole-voter-loses-cut.md), which is fixed. The checker now allows a fork at the tail of such a founder's backup, on a standby, unless some log has an entry that adds a second voter.
+`TestOnlyRestoredSoleVoterMayForkBelowLearners` has the allowed case and four that must still fail.

@@ -14,6 +14,8 @@ type allowedForks struct {
 	// orderedMachines have received an operator's order to recover their groups, and grantedTerms are those for a standby's groups.
 	orderedMachines map[*machine]bool
 	grantedTerms    map[siteGroup][]uint64
+	// formations has the re-formations of each group.
+	formations map[siteGroup][]*groupFormation
 	// areAllNodesReachable means that the other replicas must notice a rollback.
 	areAllNodesReachable bool
 }
@@ -21,7 +23,10 @@ type allowedForks struct {
 type indexRange struct{ first, last uint64 }
 
 func newAllowedForks() allowedForks {
-	return allowedForks{ranges: map[siteGroup][]indexRange{}, orderedMachines: map[*machine]bool{}, grantedTerms: map[siteGroup][]uint64{}}
+	return allowedForks{
+		ranges: map[siteGroup][]indexRange{}, orderedMachines: map[*machine]bool{}, grantedTerms: map[siteGroup][]uint64{},
+		formations: map[siteGroup][]*groupFormation{},
+	}
 }
 
 func (f *allowedForks) overlaps(key siteGroup, indexes indexRange) bool {
@@ -53,16 +58,23 @@ func (s *simulation) allowForksAfterRevert(backups ...*disk) {
 	}
 }
 
-// observeAppend must precede the append of update to d. A recovered group's survivor commits the first entry of a new term as it writes it.
+// observeAppend must precede the append of update to d.
 func (s *simulation) observeAppend(d *disk, update wal.Update) {
+	isRecovery := s.isRecoveryAppend(d, update)
+	if isRecovery {
+		state, _ := d.GetGroup(update.Group)
+		s.committed.forks.addTail(d.machine.settings.Site, state)
+	}
+	s.observeVoters(d.machine, update, isRecovery)
+}
+
+// isRecoveryAppend relies on the fact that a recovered group's survivor commits the first entry of a new term as it writes it.
+func (s *simulation) isRecoveryAppend(d *disk, update wal.Update) bool {
 	forks, hardState := &s.committed.forks, update.HardState
 	if hardState == nil || len(update.Entries) == 0 || hardState.Commit != update.Entries[len(update.Entries)-1].Index {
-		return
+		return false
 	}
-	site := d.machine.settings.Site
-	isGranted := slices.ContainsFunc(forks.grantedTerms[siteGroup{site, update.Group}], func(term uint64) bool { return term <= hardState.Term })
+	isGranted := slices.ContainsFunc(forks.grantedTerms[siteGroup{d.machine.settings.Site, update.Group}], func(term uint64) bool { return term <= hardState.Term })
 	state, hasReplica := d.GetGroup(update.Group)
-	if hasReplica && (isGranted || forks.orderedMachines[d.machine]) && hardState.Term > state.HardState.Term && update.Entries[0].Term == hardState.Term {
-		forks.addTail(site, state)
-	}
+	return hasReplica && (isGranted || forks.orderedMachines[d.machine]) && hardState.Term > state.HardState.Term && update.Entries[0].Term == hardState.Term
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
@@ -16,6 +18,8 @@ const initialLogIndex = 1
 type committedLogs struct {
 	entries map[entryPosition][]*committedEntry
 	forks   allowedForks
+	// changes has each change of members that a log has had.
+	changes map[entryID]*raftpb.ConfChange
 }
 
 type siteGroup struct {
@@ -28,17 +32,26 @@ type entryPosition struct {
 	index uint64
 }
 
+type entryID struct {
+	entryPosition
+	term uint64
+}
+
 type committedEntry struct {
 	term, previousTerm uint64
 	holders            []*diskLineage
+	// replicaIDs has the replica in which each of holders has the entry.
+	replicaIDs map[*diskLineage]uint64
 	// previous is nil if no disk has shown the entry before this one.
 	previous *committedEntry
 	// isSuperseded means that the group has since committed another entry at the same index.
 	isSuperseded bool
 	// hasReturned means that a backup has shown the entry again after the loss of all its holders.
 	hasReturned bool
-	// standbyDisks had a replica of the group when a standby first committed the entry. A disk that had not synced yet is nil.
-	standbyDisks []*diskLineage
+	// voters has the replica IDs of the group as of the entry. It is empty if no disk has shown an earlier entry.
+	voters []uint64
+	// standbyDisks has an element for each voter, if a standby first committed the entry.
+	standbyDisks []voterDisk
 }
 
 // isOfSupersededHistory reports whether e or an entry before it is superseded.
@@ -73,7 +86,7 @@ type groupReplica struct {
 }
 
 func newCommittedLogs() committedLogs {
-	return committedLogs{entries: map[entryPosition][]*committedEntry{}, forks: newAllowedForks()}
+	return committedLogs{entries: map[entryPosition][]*committedEntry{}, forks: newAllowedForks(), changes: map[entryID]*raftpb.ConfChange{}}
 }
 
 func (s *simulation) isIntact(lineage *diskLineage) bool {
@@ -145,37 +158,15 @@ func (s *simulation) mayHaveSoleStandbyVoter(key siteGroup) bool {
 	return slices.ContainsFunc(group.ListPossibleVoters(), func(voters []uint32) bool { return len(voters) == 1 })
 }
 
-// listStandbyDisks returns the disks with a replica of key, or nil unless its site is the standby.
-func (s *simulation) listStandbyDisks(key siteGroup) (disks []*diskLineage) {
-	if !s.monitor.siteStates[key.site].GetMode().GetRole().IsStandby() {
-		return nil
-	}
-	for _, m := range s.listMachines(key.site) {
-		if _, hasReplica := m.disk.GetGroup(key.group); hasReplica {
-			disks = append(disks, m.disk.lineage)
-		}
-	}
-	return disks
-}
-
-// hasStandbyLostQuorum reports whether site is still the standby that has committed entry, and no majority of the group's disks of that time is intact.
-func (s *simulation) hasStandbyLostQuorum(site string, entry *committedEntry) bool {
-	intactCount := 0
-	for _, lineage := range entry.standbyDisks {
-		if lineage != nil && s.isIntact(lineage) {
-			intactCount++
-		}
-	}
-	return len(entry.standbyDisks) > 0 && intactCount <= len(entry.standbyDisks)/2 && s.monitor.siteStates[site].GetMode().GetRole().IsStandby()
-}
-
 // checkCommittedEntry allows a new branch at index only at an allowed fork, or once every disk that had the other one as committed is lost.
 func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index uint64, isFirstSync bool) {
 	c, position, term := &s.committed, entryPosition{siteGroup{m.settings.Site, state.Group}, index}, findTerm(state, index)
 	entry := c.findEntry(position, term)
 	if entry == nil {
-		entry = &committedEntry{term: term, previousTerm: findTerm(state, index-1), standbyDisks: s.listStandbyDisks(position.siteGroup)}
+		entry = &committedEntry{term: term, previousTerm: findTerm(state, index-1), replicaIDs: map[*diskLineage]uint64{}}
 		entry.previous = c.findEntry(entryPosition{position.siteGroup, index - 1}, entry.previousTerm)
+		entry.voters = s.listVoters(position, entry)
+		entry.standbyDisks = s.listStandbyDisks(position, entry)
 		for _, other := range c.entries[position] {
 			other.isSuperseded = true
 		}
@@ -192,8 +183,12 @@ func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index
 	}
 	for _, other := range c.entries[position] {
 		// A standby's restored majority can continue the history of a backup. The other replicas have only copies, and are rebuilt.
-		if other != entry && entry.hasReturned && s.hasStandbyLostQuorum(position.site, other) {
-			other.holders = nil
+		if other != entry && s.hasStandbyLostQuorum(position.site, other) {
+			other.holders = slices.DeleteFunc(other.holders, func(holder *diskLineage) bool {
+				current, _ := s.machines[holder.node-1].disk.GetGroup(state.Group)
+				isRebuilt := s.isIntact(holder) && current.ReplicaID != other.replicaIDs[holder]
+				return entry.hasReturned || isRebuilt
+			})
 		}
 		intact := slices.IndexFunc(other.holders, s.isIntact)
 		if other == entry || intact < 0 {
@@ -209,5 +204,5 @@ func (s *simulation) checkCommittedEntry(m *machine, state wal.GroupState, index
 			s.faults.historyLoss.observeLogFork(position)
 		}
 	}
-	entry.holders = append(entry.holders, m.disk.lineage)
+	entry.holders, entry.replicaIDs[m.disk.lineage] = append(entry.holders, m.disk.lineage), state.ReplicaID
 }

@@ -58,6 +58,7 @@ func (l diskLoss) replaceDisk() {
 	case diskRestored:
 		l.backup.appendDurably(restorecheck.MarkRestored(l.backup))
 		m.disk = l.backup
+		s.allowForksOfRestoredSoleVoter(m)
 	case diskRolledBack:
 		l.backup.appendDurably(wal.Batch{Metadata: observer.MarkRestored()})
 		if m.disk = l.backup; !s.committed.forks.areAllNodesReachable {
