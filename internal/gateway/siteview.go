@@ -86,7 +86,7 @@ func (v *siteView) checkSite(call *Call) *pb.Error {
 		return newError(pb.Error_UNAVAILABLE, "site %q is unavailable: %s", v.site.Site, wire.AwaitingStandbyReason)
 	}
 	if v.hasUncheckedRestore {
-		return newError(pb.Error_UNAVAILABLE, "node %d is unavailable: %s", v.node, wire.UncheckedRestoreReason)
+		return newError(pb.Error_UNAVAILABLE, "node %d is unavailable: %s", v.node, v.site.DescribeUncheckedRestore())
 	}
 	if v.isWithdrawn {
 		return v.newWithdrawnError()

@@ -17,7 +17,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [The simulator forgot a standby's lost disks before the primary had admitted it](simulator-forgets-lost-disks-before-admission.md)
 - [The simulator reported two quorums after a standby's majority returned to a backup](simulator-rejects-returned-standby-history.md)
 - [A simulator script needed a control leader during an election](simulator-setup-fails-during-election.md)
-- [A copy of a single site serves beside its original](single-site-copy-serves-beside-original.md) (open)
+- [A copy of a single site serves beside its original](single-site-copy-serves-beside-original.md)
 - [A promotion just after the standby's start failed with "was down before it had taken over"](starting-voter-fails-promotion.md)
 - [One standby node in a fast crash loop stops all writes](restarting-standby-node-stops-writes.md) (open)
 - [Commits that only checked conditions filled a disk that was below `min_free_disk`](condition-only-commits-fill-disk.md)

@@ -26,6 +26,6 @@ A relayed vote no longer suffices. Directories that `cp` has moved count as rest
 400 seeds of `TestRevertedDisks`, which needed no operator before, pass it 101 times. `TestOnlyADiscontinuityStartsATimeline` waits for the lease.
 At version 5, `TestRestoredDisksWithLiftedLimitServeOnlyAfterNewSuspension` requires that the relayed vote is not enough.
 
-**Not covered.** A single site has no arbiter, so [its copy serves as before](single-site-copy-serves-beside-original.md). The arbiter's model has no copies.
+**Not covered.** A single site has no arbiter, so [its copy needs the override](single-site-copy-serves-beside-original.md). The arbiter's model has no copies.
 
 **Tests.** Scenarios `checked-primary-copy-serves` and `old-copies-serve-beside-survivor`. `sim/restoreclaim_test.go`, with mutants, and `failover/restoreclaim_test.go`.

@@ -56,10 +56,6 @@ const AwaitingStandbyReason = "the site is newly initialized and has not heard f
 // InitialStateVersion is the SiteState.Version that `init` writes.
 const InitialStateVersion = 1
 
-// UncheckedRestoreReason explains Liveness.HasUncheckedRestore.
-const UncheckedRestoreReason = "its data directory, or that of a shard's majority, is a copy or was restored, and the standby has not confirmed that it holds no later commits; " +
-	"start all nodes, also the standby's, or run `plimsoll standby suspend`"
-
 // ListLocalNodes returns the members of the state's own site.
 func (state *SiteState) ListLocalNodes() []kv.NodeID { return state.listNodes(true) }
 

@@ -18,7 +18,7 @@ import (
 func (a *Agent) GetStatus() *pb.SiteStatus {
 	state := a.state
 	status, isCurrent := a.getLeaderStatus()
-	restoreReason := cmp.Or(status.FenceReason, wire.UncheckedRestoreReason)
+	restoreReason := cmp.Or(status.FenceReason, state.DescribeUncheckedRestore())
 	status.Site, status.Role, status.Timeline = state.Site, state.Mode.Role.ToSiteRole(), state.GetClientTimeline()
 	status.NodeId, status.ControlLeader = uint32(a.config.Self), uint32(a.getControlLeader())
 	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)

@@ -91,7 +91,11 @@ func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure
 	if err := t.requireLeasesWithoutStandby(); err != nil && !request.DryRun {
 		return nil, err
 	}
-	if t.continueWithoutStandby(); isAlreadyLifted {
+	acceptsRestore := t.awaitsRestoreOverride()
+	if t.continueWithoutStandby(); acceptsRestore {
+		return newSuccess("site %q serves from its restored disks; never start the machines that they were copied from", t.state.Site), nil
+	}
+	if isAlreadyLifted {
 		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
 	}
 	if len(request.Nodes) > 0 {

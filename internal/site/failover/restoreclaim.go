@@ -174,8 +174,12 @@ func (t *transition) listAwaitedStandbyNodes() []kv.NodeID {
 
 // DescribeRestoreClaim returns why the originals of a restored primary keep it from serving, or "".
 func DescribeRestoreClaim(state *wire.SiteState, observation Observation) string {
-	if t := (&transition{Observation: observation, state: state}); t.getRole() == wire.Role_ROLE_PRIMARY && t.mayHaveRunningOriginals() && t.hasCommonHistory() {
+	switch t := (&transition{Observation: observation, state: state}); {
+	case t.getRole() != wire.Role_ROLE_PRIMARY:
+	case t.mayHaveRunningOriginals() && t.hasCommonHistory():
 		return "the site " + t.describeRestoreClaim()
+	case t.awaitsRestoreOverride() && t.requireWholeRestore() == nil:
+		return "the site is on restored disks; " + wire.DescribeRestoreOverride()
 	}
 	return ""
 }

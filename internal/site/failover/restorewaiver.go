@@ -99,8 +99,8 @@ func (t *transition) isPartlyRestored() bool {
 func (t *transition) requireWaivableRestore(isOverridden bool) error {
 	// Copies from before `standby attach` know of no standby, which has later commits and may have been promoted.
 	if t.Nodes.MayHaveMissedAttachment && t.hasUnwaivedGroup() && !isOverridden {
-		return errors.New("the restored disks may be older than `plimsoll standby attach`, so promote the other site, unless it was never attached; " +
-			wire.FormatOverrideCommand("standby suspend"))
+		return OverrideError{error: errors.New("the restored disks may be older than `plimsoll standby attach`, so promote the other site, unless it was never attached; " +
+			wire.FormatOverrideCommand("standby suspend"))}
 	}
 	// The disks may have lost this site's vote for a promotion or for the witness's removal, of which the witness need not have heard.
 	isUnchecked := t.hasUnwaivedGroup() && t.requireLink() != nil
@@ -108,7 +108,19 @@ func (t *transition) requireWaivableRestore(isOverridden bool) error {
 		return OverrideError{error: fmt.Errorf("site %q is on restored disks, so only the other site can tell that it has not been promoted; %s",
 			t.state.Site, wire.FormatOverrideCommand("standby suspend"))}
 	}
-	return t.requireWholeRestore()
+	// The override does not help disks that requireWholeRestore refuses.
+	if err := t.requireWholeRestore(); err != nil {
+		return err
+	}
+	if t.awaitsRestoreOverride() && !isOverridden {
+		return OverrideError{error: fmt.Errorf("site %q is on restored disks; %s", t.state.Site, wire.DescribeRestoreOverride())}
+	}
+	return nil
+}
+
+// awaitsRestoreOverride reports whether a single site has a restored group, whose originals no arbiter can depose (A10).
+func (t *transition) awaitsRestoreOverride() bool {
+	return t.state.NeedsOverrideAfterRestore() && t.hasUnwaivedGroup()
 }
 
 // requireWholeRestore refuses a waiver that can leave partial transactions.

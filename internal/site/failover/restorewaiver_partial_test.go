@@ -111,8 +111,43 @@ func TestCopyFromBeforeAnAttachmentNeedsTheOverride(t *testing.T) {
 	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}
 	_, _, err := Start(state, request, observation)
 	require.ErrorContains(t, err, "may be older than `plimsoll standby attach`")
+	require.ErrorAs(t, err, &OverrideError{}, "the command sends the flag only after such a refusal")
 	request.AllowUnreportedLoss = true
 	next, _, err := Start(state, request, observation)
 	require.NoError(t, err)
 	require.Equal(t, observation.Nodes.RestoredProcessIDs, next.WaivedProcessIds)
+}
+
+func TestRestoredSingleSiteNeedsOverride(t *testing.T) {
+	advice := wire.FormatOverrideCommand("standby suspend")
+	attachment := &pb.ProcedureRequest{Kind: pb.ProcedureKind_ATTACH_STANDBY, Nodes: []*pb.NodeDescription{
+		{Id: 2, Site: "west", PeerAddress: "127.0.0.1:1", ClientAddress: "127.0.0.1:2", CrossSitePeerAddress: "127.0.0.1:3"},
+	}}
+	for _, groups := range []RestoredGroups{{ShardCount: 1}, {HasControlGroup: true}, {}} {
+		state, observation := newRestoredSite()
+		state.DeploymentVersion, observation.Shards.Restored = uint32(version.V5), groups
+		advanced := state
+		for next := state; next != nil; next = Advance(advanced, observation) {
+			advanced = next
+		}
+		if groups.IsEmpty() {
+			require.Equal(t, observation.Nodes.RestoredProcessIDs, advanced.WaivedProcessIds, "a restored minority needs no command")
+			require.Empty(t, DescribeRestoreClaim(state, observation))
+			continue
+		}
+		require.Empty(t, advanced.WaivedProcessIds, "%+v", groups)
+		require.Contains(t, DescribeRestoreClaim(advanced, observation), advice)
+		for _, request := range []*pb.ProcedureRequest{{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, attachment} {
+			_, _, err := Start(advanced, request, observation)
+			require.ErrorContains(t, err, advice, request.Kind)
+			require.ErrorAs(t, err, &OverrideError{}, request.Kind)
+		}
+		next, _, err := Start(advanced, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, AllowUnreportedLoss: true}, observation)
+		require.NoError(t, err)
+		require.Equal(t, observation.Nodes.RestoredProcessIDs, next.WaivedProcessIds)
+		require.NotEqual(t, state.GetClientTimeline(), next.GetClientTimeline())
+
+		observation.Nodes.RestoredProcessIDs = []uint64{8}
+		require.Contains(t, DescribeRestoreClaim(next, observation), advice, "the override does not cover a later copy")
+	}
 }

@@ -8,6 +8,11 @@ func init() {
 			replacement: `if !t.hasCommonHistory() {`,
 		},
 		{
+			name: "A10 copies of a single site need no override", test: "TestRestoredSingleSiteNeedsOverride",
+			original:    `if t.awaitsRestoreOverride() && !isOverridden {`,
+			replacement: `if false {`,
+		},
+		{
 			name: "A10 copies wait for no lease", test: "TestRestoredPrimaryWaitsOutLeaseOfOriginals",
 			original:    `case t.RevocationTime >= timing.`,
 			replacement: `case t.RevocationTime >= 0*timing.`,

@@ -106,6 +106,7 @@ func (m *machine) start() {
 		i.loops[id].actor = target
 	}
 	i.startTicks()
+	s.watchRestoredSingleSite(i)
 }
 
 // createInstance starts a process whose loops have no actors yet.

@@ -2,6 +2,7 @@
 # The disks of a site without a standby are copied one after the other, with a cross-shard commit in between. All copies are restored.
 # CONTROL=1 takes all copies after the commit.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$(dirname "$0")/../lib/disk_snapshots.sh" || exit 2
 source "$(dirname "$0")/../lib/detach.sh" || exit 2
 cli_timeout_seconds=90
 
@@ -38,6 +39,7 @@ for node in 1 2 3 4 5; do
 done
 run_step run_cli local restart east
 ! "$has_standby" || run_step run_cli local restart west
+if is_control_run && ! "$has_standby"; then override_for_single_site; fi
 poll_until 60 is_served_or_refused || report_failure "the site neither serves a scan nor says why"
 if is_control_run; then
 	[ "$(get_last_line)" = 64 ] || report_failure "the first scan of whole copies does not return the 64 rows: $(get_last_line)"

@@ -2,6 +2,7 @@
 # A disk rollback loses the creation and the deletion of a row. Once the change history has expired, the operator undoes the
 # window of that deletion. With CONTROL=1, the undo runs before the history expires.
 source "$(dirname "$0")/../lib/common.sh" || exit 2
+source "$(dirname "$0")/../lib/disk_snapshots.sh" || exit 2
 location=$directory/backup data_directory=$cluster/data/node-1 cli_timeout_seconds=120
 get_time() { date --utc +%FT%T.%NZ; }
 has_two_periods() { [ "$(run_cli restore "$location" --list | wc -l)" -ge 2 ]; }
@@ -28,6 +29,7 @@ run_step run_cli local kill 1
 run_step rm -r "$data_directory"
 run_step mv "$directory/old-disk" "$data_directory"
 run_step run_cli local restart 1
+override_for_single_site
 wait_until has_two_periods
 sleep 8
 rollback_time=$(get_time)
