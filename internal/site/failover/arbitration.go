@@ -357,6 +357,20 @@ func (t *transition) isRemoteSummaryOutdated() bool {
 	return record.GetPrimarySite() != t.state.Site && arbiter.Compare(record, arbiter.GetLastVote(t.state.Remote.GetVote())) > 0
 }
 
+// mayRemoteFenceHaveEnded reports whether the record that this site's claim replaces lets the other site end the fence in its last summary.
+// The proposal in that summary does not count as current, because a fenced site proposes a change in order to serve again.
+func (t *transition) mayRemoteFenceHaveEnded() bool {
+	record, remote := t.getReplacedRecord(), t.state.Remote
+	if record == nil || record.PrimarySite == t.state.Site || remote.GetFence() == nil {
+		return false
+	}
+	// A promotion, even a repeated one, uses such a claim without a further decision.
+	hasUnusedClaim := record.IsLimitLifted && record.ParentTimeline == remote.Timelines[len(remote.Timelines)-1].Id
+	isOfferWithdrawn := remote.Fence.Cause == wire.Fence_HANDOVER && record.CancelledHandover == remote.Fence.Id
+	order := arbiter.Compare(record, remote.Vote.GetRecord())
+	return order > 0 || order == 0 && (hasUnusedClaim || isOfferWithdrawn)
+}
+
 // isAwaitingArbiters reports whether the running role change needs the decision of the site's proposal.
 func (t *transition) isAwaitingArbiters() bool {
 	isChangingRole := t.isRunning(pb.ProcedureKind_PROMOTE) || t.isTakingOver()

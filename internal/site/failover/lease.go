@@ -101,7 +101,7 @@ func (t *transition) hasRemoteStoppedServing() bool {
 	fence := remote.GetFence()
 	// The earlier instance of a site that was initialized again, or the second majority of a split, recovered or restored one, may be running.
 	if !fence.GetDrained() || remote.LimitState == wire.LimitState_LIMIT_AWAITING_STANDBY || len(fence.SplitShards) > 0 ||
-		fence.FollowsRecovery() || remote.HasCopiedVote || t.isRemoteSummaryOutdated() {
+		fence.FollowsRecovery() || remote.HasCopiedVote || t.mayRemoteFenceHaveEnded() {
 		return false
 	}
 	return fence.Cause == wire.Fence_SUPERSEDED || fence.Cause == wire.Fence_LOST_HISTORY ||

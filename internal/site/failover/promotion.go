@@ -200,7 +200,7 @@ func (t *transition) findRemoteFence() *wire.Fence {
 		return nil
 	}
 	isAnswer := t.isRunning(pb.ProcedureKind_PROMOTE) && fence.GetPromotionId() == t.state.SiteProcedure.Id
-	if relation == same && fence.GetDrained() && !t.isRemoteSummaryOutdated() && (isAnswer || t.hasHandoverOffer()) {
+	if relation == same && fence.GetDrained() && !t.mayRemoteFenceHaveEnded() && (isAnswer || t.hasHandoverOffer()) {
 		return fence
 	}
 	return nil

@@ -159,7 +159,7 @@ func (t *transition) hasHandoverOffer() bool {
 	relation, _ := t.compareWithRemote()
 	fence := t.state.Remote.GetFence()
 	return relation == same && fence.GetCause() == wire.Fence_HANDOVER && fence.Id > t.state.DeclinedHandover &&
-		fence.Id != t.getRecord().GetCancelledHandover() && !t.isRemoteSummaryOutdated()
+		fence.Id != t.getRecord().GetCancelledHandover() && !t.mayRemoteFenceHaveEnded()
 }
 
 func (t *transition) maybeAcceptHandover() {

@@ -134,7 +134,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "A1 a standby takes a withdrawn handover", test: "TestStandbyTakesNoWithdrawnHandover",
-		original:    `&& fence.Id != t.getRecord().GetCancelledHandover() && !t.isRemoteSummaryOutdated()`,
+		original:    `&& fence.Id != t.getRecord().GetCancelledHandover() && !t.mayRemoteFenceHaveEnded()`,
 		replacement: ``,
 	},
 	{
