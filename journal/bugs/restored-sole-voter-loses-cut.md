@@ -1,6 +1,6 @@
 # The restored sole voter of a standby's control group lost a confirmed cut, and kept its vote
 
-**Status.** Fixed. **Found by** a developer (a model), on the simulator, in a review of [three seeds](simulator-rejects-returned-standby-history.md). It has not been shown on real processes.
+**Status.** Fixed. **Found by** a developer (a model), on the simulator, in a review of [three seeds](simulator-rejects-returned-standby-history.md). An independent tester (a model), on sites, showed two primaries on real processes.
 
 **How it showed.** A standby lost two of three disks, and re-formed its groups. The survivor's disk was copied, and started with `--restored`, before the control group had a second voter.
 The primary was then lost, and a promotion with the override forked below the confirmed cut, in 5 of 6 runs that delayed the growth. The copy also granted leases under the instance ID of its original.
@@ -16,6 +16,6 @@ Until then it casts no vote, starts no procedure and keeps its mark. The site ca
 
 **Cost.** As after any restored majority, a primary without a witness stops until the override.
 
-**Not covered.** No test restores the sole voter that `node recover` leaves in a primary.
+**Not covered.** [A primary has the same bug](restored-sole-voter-passes-peer-check.md).
 
-**Tests.** `TestRestoredSoleControlVoterIsNotPromotedBelowItsCut` and `TestRestoredSoleControlVoterHasNoVote`, each with a mutant.
+**Tests.** `TestRestoredSoleControlVoterIsNotPromotedBelowItsCut` and `TestRestoredSoleControlVoterHasNoVote`, each with a mutant, and the scenario `restored-sole-standby-voter-grants-leases`.

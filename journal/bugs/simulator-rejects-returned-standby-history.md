@@ -26,3 +26,5 @@ Such a replica no longer counts as a holder once a standby has lost the majority
 In 41010966 and 41011176, the restored founder of a re-formed group was still its only voter, and continued below its learners. Both seeds restore most of the placement, which the site notices.
 Restoring that voter alone [lost a confirmed cut](restored-sole-voter-loses-cut.md), which is fixed. The checker now allows a fork at the tail of such a founder's backup, on a standby, unless some log has an entry that adds a second voter.
 `TestOnlyRestoredSoleVoterMayForkBelowLearners` has the allowed case and four that must still fail.
+
+**Still reported.** Seed 106 restores all three control voters. While two of them elect a leader, the third gets a later backup, which the checker takes for an intact holder. Nobody has checked the rest of that run.
