@@ -442,7 +442,7 @@ type Heartbeat struct {
 	HasLostOtherSite bool `protobuf:"varint,180,opt,name=has_lost_other_site,json=hasLostOtherSite,proto3" json:"has_lost_other_site,omitempty"`
 	// The standby's nodes that have recently returned the sender's LinkProbe, in ascending order.
 	ReachableStandbyNodes []uint32 `protobuf:"varint,460,rep,packed,name=reachable_standby_nodes,json=reachableStandbyNodes,proto3" json:"reachable_standby_nodes,omitempty"`
-	// The pinned snapshots of the sender's replicas. Sent only while nodes are leaving the site.
+	// The pinned snapshots of the sender's replicas. Sent only while nodes are leaving the site, or the sender has no shard of a one-replica site.
 	HeldSnapshots []*HeldSnapshot `protobuf:"bytes,181,rep,name=held_snapshots,json=heldSnapshots,proto3" json:"held_snapshots,omitempty"`
 	// The pages of another majority's commits that the sender has yet to hand to their shards' leaders (H9). They need deployment version 3.
 	SpooledPageCount uint64 `protobuf:"varint,341,opt,name=spooled_page_count,json=spooledPageCount,proto3" json:"spooled_page_count,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
@@ -98,4 +99,22 @@ func TestRemovalWaitsWhileHolderOfSnapshotReplaysItsLog(t *testing.T) {
 	setSnapshots(s.nodes[3], &wire.HeldSnapshot{Timestamp: 10, PendingShards: []uint32{0, 1}})
 	setSnapshots(s.nodes[4], &wire.HeldSnapshot{Timestamp: 10, PendingShards: []uint32{3}})
 	require.Contains(t, s.runMoves().GetMessage(), snapshotWaitMessage)
+}
+
+func TestEmptyNodeGetsNoShardWhileItHoldsSnapshot(t *testing.T) {
+	s := newSiteAtVersion(t, config.Standby, 3, version.Latest, func(state *wire.SiteState) {
+		state.ReplicaCount = 1
+		for shard, group := range state.Shards {
+			group.Nodes = []uint32{uint32(shard%2 + 1)}
+		}
+	})
+	setSnapshots(s.nodes[2], newHeldSnapshot(10, 0))
+	s.advance(time.Second)
+	for _, n := range s.nodes {
+		n.agent.settings.RereplicationDelayMs = 1000
+	}
+	s.runMoves()
+	require.Nil(t, s.runMoves(), "the site moves shards to the holder of a snapshot")
+	setSnapshots(s.nodes[2], newHeldSnapshot(10))
+	require.Equal(t, pb.ProcedureKind_REREPLICATE, s.runMoves().GetKind())
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -61,9 +62,12 @@ func (r membershipReports) GetRereplicationDelay() time.Duration {
 	return findSafestDelay(r.listLocalSettings(), (*wire.NodeSettings).GetRereplicationDelayMs)
 }
 
-// listHeldSnapshots returns this node's snapshots, or nil unless nodes are leaving.
+// listHeldSnapshots returns this node's snapshots, or nil unless nodes are leaving or this one has no shard of a one-replica site.
 func (n *nodeView) listHeldSnapshots() []*wire.HeldSnapshot {
-	if len(n.state.MembershipTarget.GetLeaving()) == 0 || n.config.ListHeldSnapshots == nil {
+	isEmpty := n.state.GetReplicaCount() == 1 && !slices.ContainsFunc(n.state.Shards, func(group *wire.Placement) bool {
+		return slices.Contains(group.Nodes, uint32(n.config.Self))
+	})
+	if len(n.state.MembershipTarget.GetLeaving()) == 0 && !isEmpty || n.config.ListHeldSnapshots == nil {
 		return nil
 	}
 	return n.config.ListHeldSnapshots()

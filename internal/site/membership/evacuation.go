@@ -32,6 +32,10 @@ func (r *rereplicator) planEvacuation(v View, delay, now time.Duration) *wire.Si
 	if len(nodes) == 0 || len(lostNodes) == 0 && (!isSettled || !hasEmptyNode) {
 		return nil
 	}
+	// A shard that moves back replaces the retired base, which may have the last copy of a snapshot.
+	if len(lostNodes) == 0 && slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return shardCounts[node] == 0 && v.holdsSnapshot(node) }) {
+		return nil
+	}
 	if len(lostNodes) > 0 && !state.Allows(version.V5) {
 		r.obstacle = fmt.Sprintf("the shards of nodes %v are refilled elsewhere only after `plimsoll upgrade finalize` or `plimsoll node remove`", lostNodes)
 		return nil

@@ -28,6 +28,12 @@ func (v View) getHeldSnapshots(node kv.NodeID) (snapshots []*wire.HeldSnapshot, 
 	}
 }
 
+// holdsSnapshot reports whether node has last reported a pinned snapshot of any shard.
+func (v View) holdsSnapshot(node kv.NodeID) bool {
+	snapshots, _ := v.getHeldSnapshots(node)
+	return slices.ContainsFunc(snapshots, func(snapshot *wire.HeldSnapshot) bool { return len(snapshot.Shards)+len(snapshot.PendingShards) > 0 })
+}
+
 // snapshotCopies is what the members have reported about one pinned timestamp.
 type snapshotCopies struct {
 	// possibleHolders has, by shard, the members that have its state or may yet have it.

@@ -10,6 +10,11 @@ var snapshotMutants = []mutant{
 		replacement: `r.jobs.run(func() error { return nil }, func() {`,
 	},
 	{
+		name: "the rebalancing selects an empty node that holds a snapshot", test: "TestEmptyNodeGetsNoShardWhileItHoldsSnapshot",
+		original:    `shardCounts[node] == 0 && v.holdsSnapshot(node)`,
+		replacement: `false`,
+	},
+	{
 		name: "a removed replica ignores the snapshots in its backlog", test: "TestSupersededReplicaKeepsSnapshotBeforeItKnowsCut",
 		original:    `r.snapshots.restoreFromBacklog()`,
 		replacement: `r.snapshots.syncPins()`,
