@@ -12,10 +12,10 @@ If the group had grown by the time of the restore, all 9 runs kept the cut.
 **Fix.** A standby's control leader that starts as such a voter, on a marked disk, first replicates a new instance ID and `HasRecoveredControlGroup`.
 Until then it casts no vote, starts no procedure and keeps its mark. The site can be promoted again once it has reached the primary's watermark. This holds from deployment version 5, and changes no format.
 
-**Rejected.** Listing the founder in `PreviousVoters` would also make a copy from that interval a restored majority after the group has grown, and cost the vote needlessly.
+**Rejected.** On a standby, which re-forms its groups without an order, listing the founder in `PreviousVoters` would also make a copy from that interval a restored majority after the group has grown, and cost the vote needlessly.
 
 **Cost.** As after any restored majority, a primary without a witness stops until the override.
 
-**Not covered.** [A primary has the same bug](restored-sole-voter-passes-peer-check.md).
+**Elsewhere.** [A primary had the same bug](restored-sole-voter-passes-peer-check.md).
 
 **Tests.** `TestRestoredSoleControlVoterIsNotPromotedBelowItsCut` and `TestRestoredSoleControlVoterHasNoVote`, each with a mutant, and the scenario `restored-sole-standby-voter-grants-leases`.

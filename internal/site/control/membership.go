@@ -15,6 +15,7 @@ func (l *leader) superviseMembership() {
 	}
 	l.proposeState(l.getMembershipView().PlanExportHolders())
 	l.proposeState(l.getMembershipView().AdvanceChange())
+	l.proposeState(l.getMembershipView().PlanSoleVoters())
 	l.maybeUpdateMembers()
 	if next := l.membership.PlanGrowthAfterPromotion(l.getMembershipView()); next != nil {
 		l.env.Logger().Warn("growing to the old primary's replica count", "plan", next.MembershipProcedure.Message)

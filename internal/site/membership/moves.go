@@ -260,3 +260,39 @@ func (v View) describeMembershipStep() string {
 	}
 	return fmt.Sprintf("%d of %d groups have their final replicas%s", doneCount, len(moves), waiting)
 }
+
+// PlanSoleVoters returns the state that lists the sole voter of each recovered group of a primary in PreviousVoters,
+// or clears that list once the group has regained its placement. It returns nil if nothing changes.
+func (v View) PlanSoleVoters() (next *wire.SiteState) {
+	if v.State.MembershipTarget != nil || v.IsProposing || !v.State.Allows(version.V5) {
+		return nil
+	}
+	for index, current := range append(slices.Clone(v.State.Shards), v.State.Control) {
+		move, isControl := groupMove{current: current, hasLeader: true}, index == len(v.State.Shards)
+		if isControl {
+			move.voters, _ = v.Reports.ListControlMembers()
+		} else {
+			var report *wire.ShardReport
+			report, move.hasLeader = v.Reports.GetShardReport(index)
+			move.voters = report.GetVoters()
+		}
+		step := &wire.Placement{Nodes: current.Nodes}
+		switch {
+		case !move.hasLeader:
+			continue
+		case move.hasUnlistedVoters() && len(move.voters) == 1 && v.State.Mode.Role.IsPrimary():
+			step.PreviousVoters = move.voters
+		case len(current.PreviousVoters) == 0 || !move.isSettled() || v.Restore.IsRestoredShard(current):
+			continue
+		}
+		if next == nil {
+			next = v.State.CloneSuccessor()
+		}
+		if isControl {
+			next.Control = step
+		} else {
+			next.Shards[index] = step
+		}
+	}
+	return next
+}

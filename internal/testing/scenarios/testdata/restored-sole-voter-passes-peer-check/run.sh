@@ -2,7 +2,6 @@
 # After `node recover --lost 2,3`, those nodes start with empty disks, as the runbook says. While stalled logs keep them learners, node 1 is restored from a snapshot
 # with --restored, and the standby is unreachable. No read may miss the commit that followed the snapshot. CONTROL=1 lets the rebuild end before the snapshot.
 # With ORIGINAL=1, the original of node 1 keeps running beside the witness, and only one side may acknowledge writes. STANDBY=4 leaves the standby reachable.
-# expected-failure: k/0 is old after the acknowledged value new
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 source "$(dirname "$0")/../lib/machines.sh" || exit 2
 source "$(dirname "$0")/../lib/control_move.sh" || exit 2
