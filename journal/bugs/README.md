@@ -3,6 +3,11 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A shard that moves back to its evacuated node deletes a pinned snapshot](move-back-deletes-snapshot.md) (open)
+- [A promotion trusted a fence that had ended](opposite-promotions-report-empty-loss-window.md)
+- [The restored sole voter of a standby's control group lost a confirmed cut, and kept its vote](restored-sole-voter-loses-cut.md)
+- [After `node recover`, a primary's restored sole voter passed the check of its learners](restored-sole-voter-passes-peer-check.md)
+- [A copy of a single site served beside its original](single-site-copy-serves-beside-original.md)
 - [A standby's leader that regains its majority reports a loss window without an end](resumed-leader-opens-loss-window.md) (open)
 - [A restart just after a move ended a pinned snapshot](moved-replica-drops-snapshot.md)
 - [An evacuated standby node deleted a pinned snapshot when it returned](returned-node-deletes-snapshot.md)
@@ -17,14 +22,13 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [The simulator forgot a standby's lost disks before the primary had admitted it](simulator-forgets-lost-disks-before-admission.md)
 - [The simulator reported two quorums after a standby's majority returned to a backup](simulator-rejects-returned-standby-history.md)
 - [A simulator script needed a control leader during an election](simulator-setup-fails-during-election.md)
-- [A copy of a single site serves beside its original](single-site-copy-serves-beside-original.md)
 - [A promotion just after the standby's start failed with "was down before it had taken over"](starting-voter-fails-promotion.md)
 - [One standby node in a fast crash loop stops all writes](restarting-standby-node-stops-writes.md) (open)
 - [Commits that only checked conditions filled a disk that was below `min_free_disk`](condition-only-commits-fill-disk.md)
 - [A bulk delete below `min_free_disk` fills the disk](bulk-delete-fills-disk.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)
 - [A `node remove` that lacked the override left the lag limit lifted](removal-without-override-lifts-lag-limit.md)
-- [Two feeds dated a commit microseconds apart](feeds-date-commit-differently.md)
+- [Two feeds dated a commit microseconds apart](feeds-date-commit-differently.md) (open)
 - [A feed expired before it had asked every node of the other site, or waited for that site without a stall](feed-skips-remote-nodes.md)
 - [Slow Java callbacks take one thread each](java-callback-threads-unbounded.md)
 - [A feed reported an expired history without having asked the other site](feed-expires-before-asking-other-site.md)
@@ -51,7 +55,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`node recover` named no way out when a shard's only replica had returned empty](recover-ignores-emptied-only-replica.md)
 - [A leader whose voters had lost their disks led forever](leader-without-majority-looks-available.md)
 - [`restore --to timestamp:N` succeeded without commit N of an abandoned timeline](restore-timestamp-of-abandoned-timeline.md)
-- [`restore --to timestamp:N` succeeded without commit N once the period with it had expired](restore-timestamp-of-pruned-history.md)
+- [`restore --to timestamp:N` succeeded without commit N once the period with it had expired](restore-timestamp-of-pruned-history.md) (open)
 - [`restore --dry-run` passed although the oldest base had lost its manifest](dry-run-ignores-oldest-manifest.md)
 - [A continuous backup reported a restorable time although its log did not continue its base](backup-keeps-base-without-log.md)
 - [After a restore, the feed names the new timeline for the last kept commits](feed-relabels-kept-commits.md)
@@ -660,7 +664,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A resent procedure request ran a second time once a later procedure had replaced the first](switchover-runs-twice.md)
 - [With 64 shards on six nodes, three cut links can stop all writes](three-cut-links-with-64-shards.md)
 - [Three cut links made all voters of a shard withdraw, which could stop all writes](three-cut-links.md)
-- [`restore --to timestamp:N` of a lost commit that was never logged loaded another history](timestamp-of-unlogged-commit.md)
+- [`restore --to timestamp:N` of a lost commit that was never logged loaded another history](timestamp-of-unlogged-commit.md) (open)
 - [`RequireValue` failed although the row had that value](true-condition-fails.md)
 - [The continuous backup did not replace a newest base with a truncated file](truncated-base-not-replaced.md)
 - [If a site had abandoned two timelines, the entries of the first named the second](twice-promoted-entry-timeline.md)

@@ -13,7 +13,7 @@
 The check for [the first segment of a timeline](restore-timestamp-of-abandoned-timeline.md) likewise needed the segment before it. It now falls back to the distance between the base and the segment's end.
 That case needs a base at the fork itself that names the new timeline, and three attempts on processes gave none: the primary's snapshots were above the lost commits, and a rejoining standby whose cut was at the fork refused reads. Only a unit test shows it.
 
-**Cost.** Once a backup has recorded lost commits before a gap, a timestamp that names no commit needs a time for good, not only until that period expires. So does every timestamp in the lost range. If restored disks return a deployment to an earlier timeline than the one on which the chain ended, that range has all later timestamps of the earlier timeline.
+**Cost.** Once a backup has recorded lost commits before a gap, a timestamp that names no commit needs a time for good, not only until that period expires. So does every timestamp in the lost range, which includes new commits until the deployment has restarted as often as the lost history did: each restart raises the epoch by 2^24. If restored disks return a deployment to an earlier timeline than the one on which the chain ended, that range has all later timestamps of the earlier timeline.
 
 **Open.** A lost commit above the end of the log [cannot be told from a later commit with its timestamp](timestamp-of-unlogged-commit.md). If the log ended before the restored disks' state, it continues without a gap, and neither it nor the deployment has any record of the lost history. A record that 4ec7aff2 has written or copied has no end, so N only has to name a commit.
 
