@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A promotion just after a primary's fence for lost history asked for the override](undrained-fence-demands-override.md)
 - [A shard that moves back to its evacuated node deletes a pinned snapshot](move-back-deletes-snapshot.md) (open)
 - [A promotion trusted a fence that had ended](opposite-promotions-report-empty-loss-window.md)
 - [The restored sole voter of a standby's control group lost a confirmed cut, and kept its vote](restored-sole-voter-loses-cut.md)

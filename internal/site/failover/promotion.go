@@ -159,7 +159,9 @@ func (t *transition) failPromotion(err error) {
 func (t *transition) completePromotion() {
 	isOverridden := t.state.SiteProcedure.AllowsUnreportedLoss
 	if err := cmp.Or(t.requireCompleteCut(), t.requireStoppedOriginals(isOverridden), t.requireRevocableLeases(isOverridden), t.recheckAutomaticPromotion()); err != nil {
-		t.failPromotion(err)
+		if !errors.Is(err, errRemoteDraining) {
+			t.failPromotion(err)
+		}
 		return
 	}
 	if t.state.SiteProcedure.Timeline != 0 {

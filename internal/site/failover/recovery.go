@@ -135,6 +135,15 @@ func (t *transition) awaitsRevocation() bool {
 	return mayWitnessGrant || mayStandbyGrant
 }
 
+var errRemoteDraining = TransientError{errors.New("the other site has not drained its fence yet")}
+
+// mayAwaitRemoteDrain reports whether the other site is about to show whether its fence follows a recovery, and the promotion has time to wait.
+func (t *transition) mayAwaitRemoteDrain() bool {
+	fence := t.state.Remote.GetFence()
+	hasTime := t.MayWait || t.isRunning(pb.ProcedureKind_PROMOTE) && t.ProcedureTime < timing.ProcedureReadinessTimeout
+	return hasTime && fence.GetCause() == wire.Fence_LOST_HISTORY && !fence.Drained && t.isLinkTwoWay()
+}
+
 // requireRevocableLeases needs every arbiter, because a second majority could get its leases from any one of them.
 func (t *transition) requireRevocableLeases(allowsUnreportedLoss bool) error {
 	hasWitnessVote := !t.getRecord().HasEnrolledWitness() || t.isWitnessVoting()
@@ -143,6 +152,9 @@ func (t *transition) requireRevocableLeases(allowsUnreportedLoss bool) error {
 	// The originals of restored disks may have lifted the limit with a vote that the operator has relayed.
 	mayLackLease = mayLackLease || t.state.Remote.GetHasCopiedVote() && !t.getRecord().HasEnrolledWitness() && !t.isLimitConfirmedIn(t.getReplacedRecord())
 	if t.mayRemoteHaveSecondMajority() && (lacksWitness || mayLackLease) && !allowsUnreportedLoss {
+		if t.mayAwaitRemoteDrain() {
+			return errRemoteDraining
+		}
 		return OverrideError{error: fmt.Errorf("site %q cannot take over, because nodes that the other site has given up or restored may still serve, "+
 			"and no witness ends their leases; %s", t.state.Site, wire.OverrideAdvice)}
 	}
