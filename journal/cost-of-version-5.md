@@ -15,5 +15,7 @@ The two commits alternated. Every run was verified, and so was its recorded hist
 | d9388cdb | 5689, 0, 0 | 95.7, 21.5, 18.2 | 1065, 114, 65 | 922, 336, 270 | 150, 150, 148 |
 | 4ec7aff2, beside the next row | 0, 0, 0 | 17.8, 16.8, 18.6 | 70, 111, 256 | 212, 344, 451 | 143, 137, 142 |
 | 1bb7d35e | 0, 0, 0 | 17.0, 17.7, 15.2 | 72, 67, 133 | 246, 233, 324 | 139, 141, 138 |
+| 4ec7aff2, beside the next row | 0, 0, 337 | 23.9, 20.7, 19.5 | 173, 132, 1393 | 330, 332, 397 | 148, 143, 139 |
+| 14f312d5 | 1796, 0, 0 | 47.9, 19.1, 17.9 | 317, 196, 159 | 557, 354, 500 | 145, 144, 140 |
 
-The differences are within the noise. The host was busy during each first run of 4ec7aff2, and during that of d9388cdb. These runs have no TLS, so they omit the accounting per caller.
+The differences are within the noise. The host was busy during each first run of 4ec7aff2, and during those of d9388cdb and 14f312d5. These runs have no TLS, so they omit the accounting per caller.
