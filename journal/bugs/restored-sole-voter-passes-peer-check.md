@@ -10,8 +10,10 @@ A read then misses an acknowledged commit, in 3 of 3 runs. If the original keeps
 
 **Fix.** From deployment version 5, a primary's control leader lists the sole voter of each group in `PreviousVoters`, as during a move (`PlanSoleVoters`). It clears the list once the group has regained its placement and is not restored.
 
+**Incomplete first fix.** It listed no shard's voter during a membership change. Another tester (a model) read old values after a recovery during `node remove`, in 3 of 3 runs. `AdvanceChange` now lists it too.
+
 **Cost.** Two more states per recovery. A copy of that voter from the interval can count as a restored majority even after the group has grown.
 
 **Not covered.** The voter is unlisted from the recovery until the next state commits. No test copies a disk in that interval.
 
-**Test.** The scenario `restored-sole-voter-passes-peer-check`, also with `ORIGINAL=1`.
+**Test.** The scenario `restored-sole-voter-passes-peer-check`, also with `ORIGINAL=1`, and `TestChangeListsSoleVoterOfRecoveredShard` with a mutant.

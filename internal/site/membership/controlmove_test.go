@@ -72,3 +72,13 @@ func TestControlPlacementListsVotersThroughoutMove(t *testing.T) {
 		s.requirePreviousControlVoters([]uint32{2}, []uint32{1})
 	})
 }
+
+func TestChangeListsSoleVoterOfRecoveredShard(t *testing.T) {
+	s := startControlMove(t, version.V5, 1, 2, 4)
+	s.State.Mode = &wire.Mode{Role: wire.Role_ROLE_PRIMARY}
+	s.voters[0] = s.State.Shards[0].Nodes[:1]
+	next := s.AdvanceChange()
+	require.Equal(t, s.voters[0], next.Shards[0].PreviousVoters)
+	require.Equal(t, s.State.Shards[0].Nodes, next.Shards[0].Nodes)
+	require.Empty(t, next.Shards[1].PreviousVoters)
+}

@@ -124,7 +124,7 @@ func (v View) AdvanceChange() *wire.SiteState {
 		switch {
 		case step != nil && (move.group != kv.ControlGroup || recordsControlVoters):
 			step = move.withPreviousVoters(step)
-		case recordsControlVoters && !move.awaitsRestoreCheck && move.hasUnlistedVoters():
+		case !move.awaitsRestoreCheck && (recordsControlVoters && move.hasUnlistedVoters() || v.hasUnlistedSoleVoter(move)):
 			step = move.withPreviousVoters(move.current)
 		case step == nil && len(move.current.PreviousVoters) > 0 && move.isSettled():
 			step = &wire.Placement{Nodes: move.current.Nodes}
@@ -261,8 +261,13 @@ func (v View) describeMembershipStep() string {
 	return fmt.Sprintf("%d of %d groups have their final replicas%s", doneCount, len(moves), waiting)
 }
 
+// hasUnlistedSoleVoter reports whether a recovery has left a group of a primary with one voter, and its placement does not show that.
+func (v View) hasUnlistedSoleVoter(move groupMove) bool {
+	return v.State.Allows(version.V5) && v.State.Mode.Role.IsPrimary() && move.hasLeader && len(move.voters) == 1 && move.hasUnlistedVoters()
+}
+
 // PlanSoleVoters returns the state that lists the sole voter of each recovered group of a primary in PreviousVoters,
-// or clears that list once the group has regained its placement. It returns nil if nothing changes.
+// or clears that list once the group has regained its placement. It returns nil if nothing changes, and during a change, when AdvanceChange does both.
 func (v View) PlanSoleVoters() (next *wire.SiteState) {
 	if v.State.MembershipTarget != nil || v.IsProposing || !v.State.Allows(version.V5) {
 		return nil
@@ -280,7 +285,7 @@ func (v View) PlanSoleVoters() (next *wire.SiteState) {
 		switch {
 		case !move.hasLeader:
 			continue
-		case move.hasUnlistedVoters() && len(move.voters) == 1 && v.State.Mode.Role.IsPrimary():
+		case v.hasUnlistedSoleVoter(move):
 			step.PreviousVoters = move.voters
 		case len(current.PreviousVoters) == 0 || !move.isSettled() || v.Restore.IsRestoredShard(current):
 			continue

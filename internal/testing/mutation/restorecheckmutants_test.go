@@ -15,7 +15,11 @@ func init() {
 		replacement: `move.group != kv.ControlGroup`,
 	}, mutant{
 		name: "A10 the control group keeps unlisted voters", test: "TestControlPlacementListsVotersThroughoutMove",
-		original:    ` && move.hasUnlistedVoters():`,
-		replacement: ` && false:`,
+		original:    `recordsControlVoters && move.hasUnlistedVoters() ||`,
+		replacement: `false ||`,
+	}, mutant{
+		name: "A10 a change lists no sole voter of a recovered shard", test: "TestChangeListsSoleVoterOfRecoveredShard",
+		original:    `|| v.hasUnlistedSoleVoter(move)):`,
+		replacement: `):`,
 	})
 }
