@@ -59,6 +59,13 @@ overlapping faults. One clean sweep proves little at that rate: seeds 1-20,000 p
 acknowledged commits, 6.5 million checked reads, 4,100 promotions, 54,820 lost and exported commits), and
 the next two sweeps, of seeds 40,001-60,000, each had two failures. Those are fixed above and below.
 
+Two later sweeps spread new seeds over all tests that take a seed count. None of their failures showed a lost commit or two primaries, but one led to [such a bug](bugs/restored-sole-voter-loses-cut.md).
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 970928af | 18,225 | 9: two errors of the checker or a script, four reports of [two quorums](bugs/simulator-rejects-returned-standby-history.md), two [open loss windows](bugs/resumed-leader-opens-loss-window.md), and [a stall](bugs/silent-control-node-counts-as-restored.md) |
+| 14f312d5 | 4,000 | 4: [a false revert](bugs/intact-disk-reverted-after-second-crash.md), and three that were not traced: a restored primary that awaits the override (`TestRevertedDisks`, 42003391), an open loss window (`TestRollingUpgrades`, 42003722), and two quorums in a standby's control group (`TestStandbyDiskLosses`, 42003404) |
+
 ## Wrong guesses in the simulator itself
 
 - P6 was checked against the state that the node's agent had published. The gateway gets it an event

@@ -3,6 +3,9 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [An intact disk was taken for a reverted one after a crash just after its start](intact-disk-reverted-after-second-crash.md) (open)
+- [Beside a dead node, a rebuilt node stays untrusted, so moving one directory stops a single site](rebuilt-node-stays-untrusted.md) (open)
+- [After `node recover`, a clean restart of the survivor stops the site](recovered-survivor-cannot-restart.md) (open)
 - [A promotion just after a primary's fence for lost history asked for the override](undrained-fence-demands-override.md)
 - [A shard that moves back to its evacuated node deletes a pinned snapshot](move-back-deletes-snapshot.md) (open)
 - [A promotion trusted a fence that had ended](opposite-promotions-report-empty-loss-window.md)

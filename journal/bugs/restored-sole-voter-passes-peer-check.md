@@ -12,7 +12,7 @@ A read then misses an acknowledged commit, in 3 of 3 runs. If the original keeps
 
 **Incomplete first fix.** It listed no shard's voter during a membership change. Another tester (a model) read old values after a recovery during `node remove`, in 3 of 3 runs. `AdvanceChange` now lists it too.
 
-**Cost.** Two more states per recovery. A copy of that voter from the interval can count as a restored majority even after the group has grown.
+**Cost.** Two more states per recovery. A copy of that voter from the interval can count as a restored majority even after the group has grown. Until all replicas are back, a restore of that voter needs the override.
 
 **Not covered.** The voter is unlisted from the recovery until the next state commits. No test copies a disk in that interval.
 

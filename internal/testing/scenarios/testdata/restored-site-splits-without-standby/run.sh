@@ -45,6 +45,7 @@ if is_control_run; then
 	[ "$(get_last_line)" = 64 ] || report_failure "the first scan of whole copies does not return the 64 rows: $(get_last_line)"
 	report_success "the transaction is whole"
 fi
+"$has_standby" || ! run_cli standby suspend --allow-unreported-loss >"$directory/step.log" 2>&1 || report_failure "the override accepts shards of different ages"
 ! poll_until 20 count_rows || report_failure "$(get_last_line) of the 64 rows of one transaction exist"
 is_status_failing || report_failure "status --check passes"
 # The copy of the control group predates the epoch of the commit.
