@@ -3,6 +3,7 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A failed commit named a true condition instead of its exceeded bound](true-condition-reported-as-failed.md)
 - [An intact disk was taken for a reverted one after a crash just after its start](intact-disk-reverted-after-second-crash.md) (open)
 - [Beside a dead node, a rebuilt node stays untrusted, so moving one directory stops a single site](rebuilt-node-stays-untrusted.md) (open)
 - [After `node recover`, a clean restart of the survivor stops the site](recovered-survivor-cannot-restart.md) (open)

@@ -125,7 +125,7 @@ func newPrepares(request *pb.CommitRequest, shards ShardSet) []wire.Prepare {
 // IsLate reports whether the prepare of shard needs a fresh epoch, even if the others are sent before that arrives (T1).
 func (plan *Plan) IsLate(shard kv.ShardID) bool { return plan.lateShards.contains(shard) }
 
-// markLateShards marks those whose vote can depend on a value or, if there is
+// markLateShards marks those that can refuse a condition or a bound or, if there is
 // none, firstShard. That is the shard of the first mutation, to whose leader clients send a commit.
 func (plan *Plan) markLateShards(writes []write, firstShard kv.ShardID) {
 	for index := range plan.Prepares {
@@ -134,7 +134,7 @@ func (plan *Plan) markLateShards(writes []write, firstShard kv.ShardID) {
 		}
 	}
 	for index := range writes {
-		if w := &writes[index]; w.readsValue && w.hasBound {
+		if w := &writes[index]; w.hasBound {
 			plan.lateShards.add(w.shard)
 		}
 	}
