@@ -26,3 +26,15 @@ An independent tester (a model) tried these at 970928af, mostly once each, on fi
 | [Range deletes took 3.1 s](range-deletes.md) | 99 to 156 ms in eight deletes |
 | [A returning node stalled shards for 0.8 s](drills.md) | No misses, and a longest stall of 392 ms |
 | [No scan after the waiver of restored disks](bugs/restored-shard-splits-without-standby.md) | Both variants of the scenario pass. |
+
+## Seen during other tests
+
+None of these has a test or a traced cause.
+
+| Event | Seen by |
+|---|---|
+| Under a lifted limit, `promote --force` within 1 s of a one-way cut waits without a timeout, and the standby stays fenced. `status` names the remedy. | An independent tester (a model), at 970928af and 14f312d5 |
+| With a reverted primary and a dead witness, a promotion with the override leaves the new primary without a lease until a second override. | The same |
+| After a withdrawn handover that the standby learns of only from the witness, automatic failover can stay unarmed. | The same |
+| A read waited for 9.1 s beside a paused node. In 46 further pauses, the longest wait was 3 s. | The acceptance test, once, at a load average above 100 |
+| A shard with two histories served no read for 30 s. That did not recur in 60 runs. | The scenario `expired-order-overwrites-majority`, once, at a load average near 350 |
