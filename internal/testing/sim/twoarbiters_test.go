@@ -188,7 +188,13 @@ func TestClaimOfOldPrimaryEndsItsHandoverOffer(t *testing.T) {
 		})
 		s.startProcedure(east, newSwitchover())
 		s.waitForCondition(p, "the offer", func() bool { return states[east].Fence.GetCause() == wire.Fence_HANDOVER })
+		offerID := states[east].Fence.Id
 		s.startProcedure(east, newPromotion())
+		s.waitForCondition(p, "the claim", func() bool { return states[east].GetArbiterRecord().GetParentTimeline() != 0 })
+		// A standby of 4ec7aff2 has no other evidence that the offer has ended.
+		if record := states[east].GetArbiterRecord(); record.CancelledHandover != offerID {
+			s.fail("arbiter's consent", "the claim {%v} does not withdraw the offer %d", record, offerID)
+		}
 		if p.sleep(timing.HandoverTimeout); states[west].Mode.Role != wire.Role_ROLE_STANDBY {
 			s.fail("arbiter's consent", "west has taken a handover from a primary that has claimed a new timeline")
 		}
