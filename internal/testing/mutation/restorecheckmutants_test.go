@@ -16,7 +16,7 @@ func init() {
 	}, mutant{
 		name: "A10 the control group keeps unlisted voters", test: "TestControlPlacementListsVotersThroughoutMove",
 		original:    `recordsControlVoters && move.hasUnlistedVoters() ||`,
-		replacement: `false ||`,
+		replacement: `recordsControlVoters && false ||`,
 	}, mutant{
 		name: "A10 a change lists no sole voter of a recovered shard", test: "TestChangeListsSoleVoterOfRecoveredShard",
 		original:    `|| v.hasUnlistedSoleVoter(move)):`,
