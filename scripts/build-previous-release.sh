@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-release=${1:-4ec7aff2}
+release=${1:-36b4e663}
 binary="$PWD/bin/plimsoll-$release"
 if [ ! -x "$binary" ]; then
   source_directory=$(mktemp -d)

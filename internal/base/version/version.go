@@ -25,10 +25,12 @@ const (
 	V4 Deployment = 4
 	// V5 has the formats that docs/internals/formats.md lists for it.
 	V5 Deployment = 5
+	// V6 has the formats that docs/internals/formats.md lists for it.
+	V6 Deployment = 6
 	// Oldest is the lowest version at which a node runs. Stored data of a lower one is migrated to it.
 	Oldest = V4
 	// Latest is the highest version that this binary supports.
-	Latest = V5
+	Latest = V6
 )
 
 // Gate holds the deployment version for code outside the actors, which get it

@@ -31,6 +31,7 @@ func downloadDependencies(t *testing.T) {
 		{"scripts/build-previous-release.sh", "148423d"},
 		{"scripts/build-previous-release.sh", "cf0baf1d"},
 		{"scripts/build-previous-release.sh", "4ec7aff2"},
+		{"scripts/build-previous-release.sh", "36b4e663"},
 	} {
 		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 		command.Dir = repositoryRoot

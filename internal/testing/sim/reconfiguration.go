@@ -33,7 +33,7 @@ func (s *simulation) changeLagLimit() bool {
 	return true
 }
 
-// injectFaultsDuringUpgrade is the first phase of a run that starts at version.Oldest.
+// injectFaultsDuringUpgrade is the first phase of a run that starts below version.Latest.
 // The operator replaces the binaries and finalizes the upgrade amid the other faults.
 func (s *simulation) injectFaultsDuringUpgrade(p *process) {
 	for _, m := range s.machines {

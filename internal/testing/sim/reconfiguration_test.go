@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
 
@@ -8,6 +9,10 @@ import (
 )
 
 func TestRollingUpgrades(t *testing.T) {
-	options := Options{initialBinaryVersion: version.Oldest}
-	runSeeds(t, options, (*simulation).injectFaultsDuringUpgrade, min(100, 10*runtime.GOMAXPROCS(0)), upgradeCountName)
+	for initialVersion := version.Oldest; initialVersion < version.Latest; initialVersion++ {
+		t.Run(fmt.Sprintf("from version %d", initialVersion), func(t *testing.T) {
+			options := Options{initialBinaryVersion: initialVersion}
+			runSeeds(t, options, (*simulation).injectFaultsDuringUpgrade, min(100, 10*runtime.GOMAXPROCS(0)), upgradeCountName)
+		})
+	}
 }
