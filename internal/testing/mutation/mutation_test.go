@@ -7,13 +7,22 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jinhai-freight/plimsoll/internal/sys/slowtest"
 )
 
-var seedCount = flag.Int("seeds", 0, "run TestMutantsAreCaught, with at most this many simulator seeds per mutant")
+var (
+	seedCount    = flag.Int("seeds", 0, "run TestMutantsAreCaught, with at most this many simulator seeds per mutant")
+	mutatedFiles = flag.String("files", "", "limit TestMutantsAreCaught to the mutants of these comma-separated `paths`, which are relative to the module")
+)
+
+// isFileSelected reports whether -files includes path.
+func isFileSelected(path string) bool {
+	return *mutatedFiles == "" || slices.ContainsFunc(strings.Split(*mutatedFiles, ","), func(file string) bool { return strings.HasSuffix(path, "/"+file) })
+}
 
 // failedSeedPattern matches the simulator's report of a seed and the check that it failed.
 var failedSeedPattern = regexp.MustCompile(`seed (\d+): [^:]*`)
@@ -71,6 +80,9 @@ func TestMutantsAreCaught(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			path, directory := code.findOnlyMatch(t, m.original), tests.findTestDirectory(t, m.test)
+			if !isFileSelected(path) {
+				t.Skip("-files does not list", path)
+			}
 			mutated := buildTestBinary(t, directory, sourceFiles{path: m.applyTo(code[path])})
 			// With -test.cpu 1 a sweep runs its seeds in order, so it ends at the same seed on every machine.
 			original, flags := simulator, []string{"-test.cpu", "1", "-test.failfast", "-max-failures", "1", "-seeds", fmt.Sprint(*seedCount)}
