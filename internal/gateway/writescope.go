@@ -37,7 +37,7 @@ func (p planner) reduceToScope(ranges []*pb.KeyRange) (parts []*pb.KeyRange) {
 
 // isReadOnlyKey reports whether key is a system key that the call cannot write, or outside its scope.
 func (p planner) isReadOnlyKey(key []byte) bool {
-	return !p.IsInternal && kv.IsSystemKey(key) && !kv.IsJobKey(key) || p.scope != nil && !p.scope.CanWrite(key)
+	return !p.IsInternal && !kv.HasTrait(key, kv.ClientWritable) || p.scope != nil && !p.scope.CanWrite(key)
 }
 
 // isReadOnlyRange reports whether the call cannot delete bounds. Other ranges end before the system keys.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -267,8 +266,7 @@ func encodeLostChanges(changes []storage.Change) (commits []byte) {
 	// No shard reports for this participant, which marks an entry as incomplete.
 	participants := kv.ShardList(nil).Append(kv.ControlGroup)
 	for _, change := range changes {
-		isLogRow := bytes.HasPrefix(change.Key, []byte(kv.ReconciliationKeyPrefix)) && change.Kind == kv.Put
-		if !kv.IsSystemKey(change.Key) || isLogRow {
+		if kv.HasTrait(change.Key, kv.InLostRows) && (change.Kind == kv.Put || !kv.IsSystemKey(change.Key)) {
 			commits = kv.AppendCommit(commits, kv.Commit{
 				Timestamp: change.Version, ID: kv.TxnID{High: uint64(change.Version), Low: xxhash.Sum64(change.Key)}, Participants: participants,
 				Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: change.Kind, Key: change.Key, Payload: change.Value}),

@@ -70,7 +70,7 @@ func (list Mutations) IsDeletion() bool {
 		if mutation.Kind == Delete {
 			continue
 		}
-		if hasJobRow || !IsJobKey(mutation.Key) || len(mutation.Payload) > maxJobValueBytes {
+		if hasJobRow || !HasTrait(mutation.Key, RecordsProgress) || len(mutation.Payload) > maxJobValueBytes {
 			return false
 		}
 		hasJobRow = true

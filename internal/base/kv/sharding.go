@@ -8,16 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// SystemKeyPrefix starts the keys that only Plimsoll itself may write. Client
-// scans end before it.
-const SystemKeyPrefix = "\xff\xff"
-
-// ReconciliationKeyPrefix starts the keys of the reconciliation log.
-const ReconciliationKeyPrefix = SystemKeyPrefix + "lost/"
-
-// IsSystemKey reports whether key is in the reserved range.
-func IsSystemKey(key []byte) bool { return bytes.HasPrefix(key, []byte(SystemKeyPrefix)) }
-
 // findHashTag returns the bytes between the first '{' and the next '}', and the
 // length of the key prefix that ends with that '}'. Without such a pair it
 // returns the whole key and zero.
@@ -36,11 +26,10 @@ func ShardOfKey(key []byte, shardCount int) ShardID {
 }
 
 func hashTag(key []byte) uint64 {
-	if isTombstoneKey(key) {
-		return binary.BigEndian.Uint64(key[len(tombstonePrefix):])
-	}
-	if isRangeTombstoneKey(key) {
-		return binary.BigEndian.Uint64(key[len(rangeTombstonePrefix):])
+	if IsSystemKey(key) {
+		if placement, isFound := findSystemPlacement(key); isFound {
+			return placement
+		}
 	}
 	tag, _ := findHashTag(key)
 	return xxhash.Sum64(tag)

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -26,10 +25,6 @@ func TombstoneRange() Range { return PrefixRange([]byte(tombstonePrefix)) }
 func AppendTombstoneKey(buffer, key []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, tombstonePrefix...), hashTag(key))
 	return binary.BigEndian.AppendUint64(buffer, xxhash.Sum64(key))
-}
-
-func isTombstoneKey(key []byte) bool {
-	return len(key) == tombstoneKeyBytes && bytes.HasPrefix(key, []byte(tombstonePrefix))
 }
 
 // WithTombstones returns list followed by a Put of the tombstone of each client

@@ -54,7 +54,7 @@ func (p Planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 	if err := cmp.Or(CheckKey(key), checkValue(key, mutation.GetValue())); err != nil {
 		return write{}, err
 	}
-	if kv.IsSystemKey(key) && !p.IsInternal && !kv.IsJobKey(key) {
+	if !p.IsInternal && !kv.HasTrait(key, kv.ClientWritable) {
 		return write{}, newKeyError(pb.Error_PERMISSION_DENIED, key, "keys that start with %q are reserved", kv.SystemKeyPrefix)
 	}
 	if mutation.Range != nil {

@@ -87,7 +87,7 @@ func encodeCommits(commits []kv.Commit, filter *wire.ChangeFilter) (encoded []by
 // filterMutations returns mutations itself if all of them pass.
 func filterMutations(mutations kv.Mutations, filter *wire.ChangeFilter) kv.Mutations {
 	passes := func(key []byte) bool {
-		return bytes.HasPrefix(key, filter.GetPrefix()) && (filter.GetIncludesSystemKeys() || !kv.IsSystemKey(key))
+		return bytes.HasPrefix(key, filter.GetPrefix()) && (!kv.IsSystemKey(key) || filter.GetIncludesSystemKeys() && kv.HasTrait(key, kv.InSystemFeed))
 	}
 	allPass := true
 	for mutation := range mutations.All() {

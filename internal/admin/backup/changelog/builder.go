@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -87,7 +86,7 @@ func (b *Builder) addTransactions(transactions []client.Transaction, token clien
 			b.startTimestamp(transaction.Timestamp, transaction.Time)
 		}
 		for _, mutation := range transaction.Mutations {
-			if !kv.IsSystemKey(mutation.Key) || bytes.HasPrefix(mutation.Key, []byte(kv.ReconciliationKeyPrefix)) {
+			if kv.HasTrait(mutation.Key, kv.InBackupLog) {
 				b.addMutation(transaction.Timestamp, mutation)
 			}
 		}
