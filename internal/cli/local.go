@@ -87,7 +87,7 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.Var(&options.RefillRate, "refill-rate", "bytes per second for refilling the standby (default: the link's spare bandwidth)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates, and require TLS and authentication")
 	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "`level` of the nodes' logs: debug, info, warn or error")
-	flags.Var(&options.Budgets.Memory, "memory", "memory budget of each node (default: an equal share of half the machine)")
+	flags.Var(&options.Budgets.Memory, "memory", "memory budget of each node (default: half the machine, divided by replicas)")
 	flags.BoolVar(&options.Debug.Profiling, "profiling", false, "serve Go profiles on each node's HTTP address")
 	flags.BoolVar(&options.Debug.FaultControls, "fault-controls", false, "serve the fault injection endpoint on each node's HTTP address")
 	return flags

@@ -41,8 +41,8 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 	resolved := deployment.BudgetsOf(self)
 	if resolved.Memory == 0 {
 		// Half of the machine is left to the page cache.
-		share := config.ByteSize(machine.GetMemoryBytes()) / 2 / config.ByteSize(countNodesOnHost(deployment.Nodes, self))
-		resolved.Memory = max(share, minDefaultMemory)
+		shareMiB := float64(config.ByteSize(machine.GetMemoryBytes())/2/config.MiB) * computeReplicaShareOnHost(deployment, self)
+		resolved.Memory = max(config.ByteSize(shareMiB)*config.MiB, minDefaultMemory)
 	}
 	if resolved.WorkerCount == 0 {
 		// With fewer workers, the one that has the hottest shard sets the p99. See journal/flush-policy.md.
@@ -67,6 +67,19 @@ func countNodesOnHost(nodes []config.Node, self config.Node) int {
 		}
 	}
 	return count
+}
+
+// computeReplicaShareOnHost returns the share of its host's replicas that self holds. A node's deltas grow with its replicas.
+func computeReplicaShareOnHost(deployment *config.Config, self config.Node) float64 {
+	var ownWeight, hostWeight float64
+	for _, site := range deployment.Sites {
+		nodes := deployment.NodesOf(site.Name)
+		nodeWeight := float64(site.ReplicaCount) / float64(max(len(nodes), 1))
+		if hostWeight += nodeWeight * float64(countNodesOnHost(nodes, self)); site.Name == self.Site {
+			ownWeight = nodeWeight
+		}
+	}
+	return ownWeight / hostWeight
 }
 
 // runPeriodically calls task at once and then every interval, until ctx ends.

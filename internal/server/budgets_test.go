@@ -21,3 +21,16 @@ func TestBoundsOfSeveralCallersFitSmallMemoryBudget(t *testing.T) {
 	require.NoError(t, checkBounds(1024*config.MiB))
 	knownissue.RequireFailure(t, "above the budget", checkBounds(512*config.MiB))
 }
+
+func TestNodesOfOneHostShareItsMemoryByReplicas(t *testing.T) {
+	deployment := &config.Config{Sites: []config.Site{{Name: "east", ReplicaCount: 3}, {Name: "west", ReplicaCount: 1}}}
+	for _, host := range []string{"shared", "shared", "separate"} {
+		for _, site := range deployment.Sites {
+			deployment.Nodes = append(deployment.Nodes, config.Node{Site: site.Name, PeerAddress: host + ":1"})
+		}
+	}
+	deployment.Nodes[5].PeerAddress = "alone:1"
+	for index, expectedShare := range []float64{3.0 / 8, 1.0 / 8, 3.0 / 8, 1.0 / 8, 1, 1} {
+		require.InDelta(t, expectedShare, computeReplicaShareOnHost(deployment, deployment.Nodes[index]), 1e-9, "node at index %d", index)
+	}
+}

@@ -25,10 +25,13 @@ const (
 	compactionRateIncrease = 1 << 20
 
 	// The urgency of checkpoints grows from 0 to 1 between these shares of the deltas' budget,
-	minPressure, maxPressure = 0.5, 0.9
-	// and between these times of congestion. Time without congestion offsets that at 1/recoveryDivisor of the rate.
+	minPressure, maxPressure = 0.65, 0.9
+	// and between these times of congestion, which as much time without congestion offsets.
 	minCongestionTime, maxCongestionTime = 20 * time.Second, 50 * time.Second
-	recoveryDivisor                      = 3
+
+	// A slow phase of a disk lasts for seconds, and each attempt to exceed its rate stalls the log again.
+	// So the rates rise only recoveryDelay after the last congestion.
+	recoveryDelay = time.Second
 )
 
 // Pacer is safe for concurrent use.
@@ -41,6 +44,8 @@ type Pacer struct {
 	latencies      congestionDetector
 	intervalStart  time.Time
 	congestionTime time.Duration
+	// recoveryStart is when the rates may rise again.
+	recoveryStart time.Time
 }
 
 // New returns a Pacer. getPressure returns the share of their budget that the deltas use.
@@ -110,6 +115,10 @@ func (p *Pacer) adjustRates(now time.Time) {
 	case isCongested:
 		p.checkpoints.halveRate(elapsed)
 		p.compactions.halveRate(elapsed)
+		p.congestionTime, p.recoveryStart = min(p.congestionTime+elapsed, maxCongestionTime), now.Add(recoveryDelay)
+	case now.Before(p.recoveryStart):
+		p.checkpoints.keepRate()
+		p.compactions.keepRate()
 		p.congestionTime = min(p.congestionTime+elapsed, maxCongestionTime)
 	default:
 		for range min(elapsed/adjustmentInterval, 100) {
@@ -117,7 +126,7 @@ func (p *Pacer) adjustRates(now time.Time) {
 				p.compactions.raiseRate(1, compactionRateIncrease)
 			}
 		}
-		p.congestionTime = max(p.congestionTime-elapsed/recoveryDivisor, 0)
+		p.congestionTime = max(p.congestionTime-elapsed, 0)
 	}
 	p.intervalStart = now
 }

@@ -74,12 +74,14 @@ func TestBackgroundRateFollowsLogLatency(t *testing.T) {
 		"temporary congestion": {
 			{"before", fastWrite, 30, time.Second, 249, 251},
 			{"during", slowWrite, 30, 500 * time.Millisecond, 3, 5},
+			{"within the recovery delay", fastWrite, 30, 0, 3, 5},
 			{"just after", fastWrite, 30, 0, 20, 100},
 			{"after", fastWrite, 30, time.Second, 249, 251},
 		},
 		"urgent checkpoints": {
 			{"before", fastWrite, 30, time.Second, 249, 251},
-			{"filling", slowWrite, 70, time.Second, 60, 68},
+			{"absorbing", slowWrite, 65, time.Second, 3, 5},
+			{"filling", slowWrite, 78, time.Second, 68, 75},
 			{"urgent", slowWrite, 90, time.Second, 249, 251},
 			{"no longer urgent", slowWrite, 30, time.Second, 3, 5},
 		},
@@ -87,7 +89,7 @@ func TestBackgroundRateFollowsLogLatency(t *testing.T) {
 			{"before", fastWrite, 30, time.Second, 249, 251},
 			{"rising", slowWrite, 30, (minCongestionTime + maxCongestionTime) / 2, 60, 80},
 			{"suspended", slowWrite, 30, maxCongestionTime + time.Second, 249, 251},
-			{"recovered", fastWrite, 30, recoveryDivisor * maxCongestionTime, 249, 251},
+			{"recovered", fastWrite, 30, maxCongestionTime, 249, 251},
 			{"paced again", slowWrite, 30, time.Second, 3, 5},
 		},
 		"busy machine": {
@@ -132,7 +134,7 @@ func TestCompactionsYieldToCheckpoints(t *testing.T) {
 			{"congested", slowWrite, 0, maxCongestionTime, 3, 5},
 			{"many runs", slowWrite, 0.5, time.Second, 60, 68},
 			{"stalled", slowWrite, 1, time.Second, 249, 251},
-			{"just after", fastWrite, 0, 0, 5, 20},
+			{"just after", fastWrite, 0, recoveryDelay, 5, 20},
 			{"after", fastWrite, 0, 20 * time.Second, 249, 251},
 		} {
 			disk.logLatency.Store(int64(step.logLatency))

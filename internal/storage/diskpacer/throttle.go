@@ -60,6 +60,9 @@ func (t *throttle) halveRate(elapsed time.Duration) {
 	t.rate, t.byteCount = max(min(t.rate, usedRate)/2, minRate), 0
 }
 
+// keepRate starts the next interval at the same rate.
+func (t *throttle) keepRate() { t.raiseRate(1, 0) }
+
 // raiseRate reports whether the previous rate has delayed a write.
 func (t *throttle) raiseRate(factor, increase float64) (hasDelayed bool) {
 	t.mutex.Lock()

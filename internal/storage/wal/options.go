@@ -36,7 +36,7 @@ type Options struct {
 	// OnFailure is called once after a failed write or fsync, or an invalid batch.
 	// No done callback runs afterwards. It may call Close.
 	OnFailure func(error)
-	// OnWrite is called on the writer goroutine after each synced write. It must not block.
+	// OnWrite is called on the writer goroutine after each frame of batches, with the time of its sync and the manifest's. It must not block.
 	OnWrite func(duration time.Duration, byteCount int)
 	// GetSyncInterval returns the minimum time between the starts of two writes; default zero.
 	GetSyncInterval func() time.Duration

@@ -120,11 +120,9 @@ func (l *FileLog) writeFrame(segment *segmentWriter, body []byte) error {
 	frame := l.frameBuffer[:size]
 	segment.fillFrame(frame, body, segment.offset)
 	clear(l.frameBuffer[size:paddedSize])
-	start := time.Now()
 	if err := writeDurably(segment.file, segment.path, l.frameBuffer[:paddedSize], segment.offset); err != nil {
 		return err
 	}
-	l.options.OnWrite(time.Since(start), len(frame))
 	l.syncCount.Add(1)
 	l.bytesWritten.Add(uint64(size))
 	return nil

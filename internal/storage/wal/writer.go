@@ -126,14 +126,23 @@ func (w *writer) writeBody() error {
 			return err
 		}
 	}
-	if err := w.retryWhileDiskFull(func() error { return l.writeFrame(w.segment, w.body) }); err != nil {
+	var start time.Time
+	err := w.retryWhileDiskFull(func() error {
+		start = time.Now()
+		return l.writeFrame(w.segment, w.body)
+	})
+	if err != nil {
 		return err
 	}
 	// Without this record, later damage to the frame would look like a torn write. A concurrent one would make a torn write look like damage.
-	syncedSize := w.segment.offset + computeFrameSize(len(w.body))
-	return w.retryWhileDiskFull(func() error {
-		return l.manifest.update(func(record *manifestRecord) { record.SyncedSize = syncedSize })
+	frameSize := computeFrameSize(len(w.body))
+	err = w.retryWhileDiskFull(func() error {
+		return l.manifest.update(func(record *manifestRecord) { record.SyncedSize = w.segment.offset + frameSize })
 	})
+	if err == nil {
+		l.options.OnWrite(time.Since(start), int(frameSize))
+	}
+	return err
 }
 
 // publishFrame makes the frame that was just synced visible to readers.
