@@ -38,9 +38,10 @@ func newBackupCommand(a *app) *cobra.Command {
 	var isContinuous bool
 	var metrics metricsFlags
 	var source sourceFlags
-	options := continuous.Options{Retention: 7 * 24 * time.Hour, BaseInterval: 24 * time.Hour, SegmentInterval: 3 * time.Second}
+	options := continuous.Options{BaseInterval: 24 * time.Hour, SegmentInterval: 3 * time.Second}
 	continuousFlags := pflag.NewFlagSet("", pflag.ContinueOnError)
-	continuousFlags.Var((*model.Duration)(&options.Retention), "retention", "how far back a restore must be able to go")
+	continuousFlags.Var((*model.Duration)(&options.Retention), "retention", "how far back a restore must be able to go (default: what the location stores, or 1w for a new one)")
+	continuousFlags.BoolVar(&options.ShortensRetention, "shorten-retention", false, "permit a --retention below the stored one, which deletes the older history")
 	continuousFlags.Var((*model.Duration)(&options.BaseInterval), "base-interval", "time between full copies")
 	continuousFlags.Var((*model.Duration)(&options.SegmentInterval), "segment-interval", "longest time between writes to the log")
 	continuousFlags.StringVar(&metrics.address, "metrics-address", "", "`host:port` at which to serve /metrics")
@@ -56,6 +57,9 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 			if isContinuous {
 				if command.Flags().Changed(maxAgeFlag) {
 					return errors.New("--max-age and --continuous cannot be combined")
+				}
+				if (command.Flags().Changed("retention") || options.ShortensRetention) && options.Retention == 0 {
+					return errors.New("expected a positive --retention")
 				}
 				options.Standby = source.usesStandby || !command.Flags().Changed("standby")
 				return a.backUpContinuously(command.Context(), store, options, metrics)

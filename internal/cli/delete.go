@@ -32,7 +32,8 @@ func newDeleteCommand(a *app) *cobra.Command {
 
 A prefix or range is deleted in many transactions and without a time limit. Rows
 that are written meanwhile may stay. The command succeeds only once both sites
-lack the rows. After an interruption, run it again to resume it.
+lack the rows. After an interruption, run it again to resume it. It then keeps
+the rows that were written after its first start.
 
 With --atomic, it is one transaction, which fails if the rows exceed its limits.`,
 		Args: d.checkArguments,
@@ -121,7 +122,7 @@ func (d *deleteCommand) runJob(ctx context.Context) error {
 	if d.dryRun {
 		verb = "would delete"
 	}
-	counts, err := d.app.trackProgress(verb, func(progress *bulk.Progress) error {
+	return d.app.runRowJob(verb, func(progress *bulk.Progress) error {
 		return d.app.withJobTarget(ctx, func(ctx context.Context, target job.Target) error {
 			if d.dryRun {
 				return bulk.CountRange(ctx, target.DB, selected.keyRange, progress)
@@ -129,10 +130,6 @@ func (d *deleteCommand) runJob(ctx context.Context) error {
 			return runDeletionJob(ctx, target, selected, progress)
 		})
 	})
-	if err != nil {
-		return err
-	}
-	return d.app.printLine(counts, "%s %s", verb, formatCounts(counts))
 }
 
 func runDeletionJob(ctx context.Context, target job.Target, selected deletion, progress *bulk.Progress) error {

@@ -41,7 +41,7 @@ func (a *app) trackProgress(verb string, transfer func(*bulk.Progress) error) (b
 	close(done)
 	reporter.Wait()
 	if rowCount := progress.GetSkippedRowCount(); rowCount > 0 && err == nil {
-		a.reportProgress("resumed: an interrupted run had loaded %d of the rows", rowCount)
+		a.reportProgress("resumed: an interrupted run had loaded %d of the rows, which keep any later changes", rowCount)
 	}
 	return progress.GetCounts(), err
 }

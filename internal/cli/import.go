@@ -30,8 +30,8 @@ func newImportCommand(a *app) *cobra.Command {
 Each line is {"key":"...","value":"..."}, with key_base64 or value_base64 for binary
 data. Existing keys are overwritten, and the last line of a key wins. The import is
 not one transaction, and succeeds only once both sites have every row. After an
-interruption or a failover, run it again: with the same input, it resumes, and
-writes again any earlier rows that have changed since.`,
+interruption or a failover, run it again: with the same input, it resumes. It
+skips the rows that it had loaded, and keeps those that others have written since.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			input, err := a.openInput(arguments[0])
@@ -43,7 +43,7 @@ writes again any earlier rows that have changed since.`,
 			if dryRun {
 				verb = "checked"
 			}
-			counts, err := a.trackProgress(verb, func(progress *bulk.Progress) error {
+			return a.runRowJob(verb, func(progress *bulk.Progress) error {
 				if dryRun {
 					return checkRows(command.Context(), input, progress)
 				}
@@ -51,10 +51,6 @@ writes again any earlier rows that have changed since.`,
 					return importRows(ctx, target, arguments[0], bufio.NewReaderSize(input, importNameBytes), progress)
 				})
 			})
-			if err != nil {
-				return err
-			}
-			return a.printLine(counts, "%s %s", verb, formatCounts(counts))
 		},
 	}
 	addJobFlags(command)
@@ -93,7 +89,7 @@ func importRows(ctx context.Context, target job.Target, path string, input *bufi
 	}
 	switch {
 	case errors.Is(err, bulk.ErrInputChanged):
-		return cmp.Or(job.Discard(ctx, target.DB, definition.Name), fmt.Errorf("the import is incomplete, run it again to start from the first line: %w", err))
+		return cmp.Or(job.Discard(ctx, target.DB, definition.Name), fmt.Errorf("the import is incomplete, run it again to start from the first line, which overwrites later changes of its rows: %w", err))
 	case err != nil:
 		return job.DescribeFailure("import", err)
 	case isLineError:

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 )
 
@@ -30,6 +31,25 @@ func (a *app) withJobTarget(ctx context.Context, action func(context.Context, jo
 	return a.withAuditedClient(ctx, func(ctx context.Context, db *client.Client) error {
 		return action(ctx, job.Target{DB: db, Config: clientConfig, SkipsSuspendedStandby: skipsStandby})
 	})
+}
+
+// runRowJob runs an import or a deletion, and prints its totals.
+func (a *app) runRowJob(verb string, run func(*bulk.Progress) error) (err error) {
+	var totals struct {
+		bulk.Counts
+		KeptRowCount int64 `json:"kept_row_count,omitempty"`
+	}
+	if totals.Counts, err = a.trackProgress(verb, func(progress *bulk.Progress) error {
+		defer func() { totals.KeptRowCount = progress.GetKeptRowCount() }()
+		return run(progress)
+	}); err != nil {
+		return err
+	}
+	if totals.KeptRowCount > 0 {
+		return a.printLine(totals, "%s %s; kept %d rows that others have written since the interrupted run, which a new run would include",
+			verb, formatCounts(totals.Counts), totals.KeptRowCount)
+	}
+	return a.printLine(totals, "%s %s", verb, formatCounts(totals.Counts))
 }
 
 func newJobCommand(a *app) *cobra.Command {

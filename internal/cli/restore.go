@@ -41,7 +41,7 @@ failover, run it again: it resumes.` + locationHelp,
 			})
 		}),
 	}
-	command.Flags().Var(pointFlag{&options.To}, "to", "restore a continuous backup to this RFC 3339 time or timestamp:N (default: the latest)")
+	command.Flags().Var(pointFlag{&options.To}, "to", "restore a continuous backup to this RFC 3339 time or timestamp:N@TIME (default: the latest)")
 	command.Flags().BoolVar(&options.IncludesLostCommits, "include-lost-commits", false, "permit a state with commits that a promotion or restored disks have lost since")
 	command.Flags().Var(&options.Part, "part", "load only part I of N; after all parts, run the command without --part")
 	addJobFlags(command)

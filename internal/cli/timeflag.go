@@ -81,20 +81,25 @@ func (pointFlag) Type() string { return "time" }
 // unixTimePattern matches an integer, or ten digits of seconds with a fraction.
 var unixTimePattern = regexp.MustCompile(`^(\d+|\d{10}\.\d+)$`)
 
-// Set accepts a time with its zone, or a timestamp. One that could be a Unix time needs changelog.TimestampPrefix.
+// Set accepts a time with its zone, or a timestamp with an optional commit time. One that could be a Unix time needs changelog.TimestampPrefix.
 func (f pointFlag) Set(text string) error {
 	if instant, isValid := parseAbsoluteTime(text); isValid {
 		*f.Point = changelog.Point{Time: instant}
 		return nil
 	}
+	text, commitTimeText, hasCommitTime := strings.Cut(text, changelog.CommitTimeSeparator)
+	commitTime, isValid := parseAbsoluteTime(commitTimeText)
+	if hasCommitTime && !isValid {
+		return fmt.Errorf("after %q, %s", changelog.CommitTimeSeparator, expectedTimeMessage)
+	}
 	number, hasPrefix := strings.CutPrefix(strings.ToLower(strings.TrimSpace(text)), changelog.TimestampPrefix)
 	timestamp, isValid := kv.ParseTimestamp(number)
 	switch {
 	case !isValid || timestamp <= 1:
-		return errors.New(expectedTimeMessage + ", or a timestamp, such as 300.0 or timestamp:19660800")
-	case !hasPrefix && unixTimePattern.MatchString(number):
+		return errors.New(expectedTimeMessage + ", or a commit, such as timestamp:19660800@2027-01-08T09:30:00Z")
+	case !hasPrefix && !hasCommitTime && unixTimePattern.MatchString(number):
 		return fmt.Errorf("%s could be a Unix time: write %s%[1]s if it is a timestamp, or else a time with its zone", number, changelog.TimestampPrefix)
 	}
-	*f.Point = changelog.Point{Timestamp: client.Timestamp(timestamp)}
+	*f.Point = changelog.Point{Timestamp: client.Timestamp(timestamp), CommitTime: commitTime}
 	return nil
 }

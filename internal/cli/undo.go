@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/undo"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
@@ -26,6 +29,9 @@ func newUndoCommand(a *app) *cobra.Command {
 running continuous backup. Rows that were changed again after the window are left alone and
 listed. Applications may keep running. After an interruption, run it again: it resumes.
 
+A transaction that has also written keys outside the prefix is listed as partial, and nothing
+is reverted without --allow-partial-transactions.
+
 With --output json, each listed row is one line, and the totals are the last.` + locationHelp,
 		Example: "  plimsoll undo /backups/live --prefix shipment/ --from 2027-01-08T09:30Z --to 2027-01-08T09:32Z --dry-run",
 		Args:    cobra.ExactArgs(1),
@@ -41,11 +47,12 @@ With --output json, each listed row is one line, and the totals are the last.` +
 	}
 	command.Flags().StringVar(&prefix, "prefix", "", "revert only keys with this prefix")
 	command.Flags().BoolVar(&hasAllKeys, "all-keys", false, "revert all keys, in place of --prefix")
-	command.Flags().Var(pointFlag{&options.From}, "from", "start of the window: an RFC 3339 time or timestamp:N")
+	command.Flags().Var(pointFlag{&options.From}, "from", "start of the window: an RFC 3339 time or timestamp:N@TIME")
 	command.Flags().Var(pointFlag{&options.To}, "to", "end of the window, inclusive")
 	addJobFlags(command)
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "write nothing, and also list the rows that would be reverted")
 	command.Flags().BoolVar(&options.IgnoresGaps, "ignore-gaps", false, "restore a deleted row even if a gap of the log hides whether it was written and deleted again")
+	command.Flags().BoolVar(&options.AllowsPartialTransactions, "allow-partial-transactions", false, "revert the rows under the prefix even if their transactions have written other keys too")
 	command.Flags().Var(&memory, "memory", "size of the rows that one pass over the backup reverts")
 	for _, name := range []string{"from", "to"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
@@ -77,6 +84,11 @@ func (a *app) runUndo(ctx context.Context, target job.Target, store objectstore.
 		row.Key, row.KeyBase64 = jsonl.SplitField(key)
 		return a.printLine(row, "%-7s %s", action, formatField(key))
 	}
+	partialCount := 0
+	options.ReportPartial = func(transaction undo.PartialTransaction) error {
+		partialCount++
+		return a.printPartialTransaction(transaction)
+	}
 	verb := "reverted"
 	if options.DryRun {
 		verb = "would revert"
@@ -90,7 +102,26 @@ func (a *app) runUndo(ctx context.Context, target job.Target, store objectstore.
 		DeletedCount  int  `json:"deleted_count"`
 		SkippedCount  int  `json:"skipped_count"`
 		KeptCount     int  `json:"kept_count"`
-	}{options.DryRun, counts[undo.Restore], counts[undo.Delete], counts[undo.Skip], counts[undo.Keep]}
-	return a.printLine(totals, "%s %d rows (%d restored, %d deleted); skipped %d that changed after the window; %d already were as before it",
-		verb, totals.RestoredCount+totals.DeletedCount, totals.RestoredCount, totals.DeletedCount, totals.SkippedCount, totals.KeptCount)
+		PartialCount  int  `json:"partial_transaction_count"`
+	}{options.DryRun, counts[undo.Restore], counts[undo.Delete], counts[undo.Skip], counts[undo.Keep], partialCount}
+	partialNote := ""
+	if partialCount > 0 {
+		partialNote = fmt.Sprintf("; %d transactions keep their writes outside the prefix (--allow-partial-transactions)", partialCount)
+	}
+	return a.printLine(totals, "%s %d rows (%d restored, %d deleted); skipped %d that changed after the window; %d already were as before it%s",
+		verb, totals.RestoredCount+totals.DeletedCount, totals.RestoredCount, totals.DeletedCount, totals.SkippedCount, totals.KeptCount, partialNote)
+}
+
+func (a *app) printPartialTransaction(transaction undo.PartialTransaction) error {
+	line := struct {
+		Action          string           `json:"action"`
+		CommitTimestamp client.Timestamp `json:"commit_timestamp,string"`
+		TransactionID   string           `json:"transaction_id,omitempty"`
+		Inside          jsonl.Record     `json:"inside"`
+		Outside         jsonl.Record     `json:"outside"`
+	}{Action: "partial", CommitTimestamp: transaction.Timestamp, TransactionID: transaction.ID}
+	line.Inside.Key, line.Inside.KeyBase64 = jsonl.SplitField(transaction.InsideKey)
+	line.Outside.Key, line.Outside.KeyBase64 = jsonl.SplitField(transaction.OutsideKey)
+	return a.printLine(line, "partial %s at timestamp %d has written %s and also %s",
+		cmp.Or(transaction.ID, "(ID unknown)"), transaction.Timestamp, formatField(transaction.InsideKey), formatField(transaction.OutsideKey))
 }

@@ -3,6 +3,9 @@
 Each file says who found the bug, how it showed, its cause, its fix and its test. [Their cost to the main job](../cost-of-version-3.md) was measured together.
 The open bugs are the README's [known issues](../../README.md#known-issues).
 
+- [A resumed `import` reverted later writes](resumed-job-reverts-later-writes.md)
+- [A restart without `--retention` pruned a five-year backup to a week](restart-shortens-retention.md)
+- [`undo --prefix` reverted parts of transactions without a word](undo-splits-transactions.md)
 - [A failed commit named a true condition instead of its exceeded bound](true-condition-reported-as-failed.md)
 - [An intact disk was taken for a reverted one after a crash just after its start](intact-disk-reverted-after-second-crash.md) (open)
 - [Beside a dead node, a rebuilt node stays untrusted, so moving one directory stops a single site](rebuilt-node-stays-untrusted.md) (open)
@@ -669,7 +672,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A resent procedure request ran a second time once a later procedure had replaced the first](switchover-runs-twice.md)
 - [With 64 shards on six nodes, three cut links can stop all writes](three-cut-links-with-64-shards.md)
 - [Three cut links made all voters of a shard withdraw, which could stop all writes](three-cut-links.md)
-- [`restore --to timestamp:N` of a lost commit that was never logged loaded another history](timestamp-of-unlogged-commit.md) (open)
+- [`restore --to timestamp:N` of a lost commit that was never logged loaded another history](timestamp-of-unlogged-commit.md)
 - [`RequireValue` failed although the row had that value](true-condition-fails.md)
 - [The continuous backup did not replace a newest base with a truncated file](truncated-base-not-replaced.md)
 - [If a site had abandoned two timelines, the entries of the first named the second](twice-promoted-entry-timeline.md)

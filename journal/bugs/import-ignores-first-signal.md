@@ -10,4 +10,4 @@
 
 **Cost.** One more copy of the input.
 
-**Tests.** `acceptance`: `TestResumedImportWritesRowsThatHaveChanged`.
+**Tests.** `acceptance`: `TestResumedImportKeepsLaterWrites`.

@@ -11,4 +11,4 @@ A restore cannot check its rows, because it replays `Add`s, so the other jobs re
 
 **Cost.** A resumed import sends all of its input to the nodes again, though it writes only the changed batches.
 
-**Tests.** `acceptance`: `TestResumedImportWritesRowsThatHaveChanged`.
+**Withdrawn.** That fix [reverted the applications' later writes](resumed-job-reverts-later-writes.md). The command now says how many rows it has skipped.

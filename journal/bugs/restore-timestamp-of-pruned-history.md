@@ -15,7 +15,6 @@ That case needs a base at the fork itself that names the new timeline, and three
 
 **Cost.** Once a backup has recorded lost commits before a gap, a timestamp that names no commit needs a time for good, not only until that period expires. So does every timestamp in the lost range, which includes new commits until the deployment has restarted as often as the lost history did: each restart raises the epoch by 2^24. If restored disks return a deployment to an earlier timeline than the one on which the chain ended, that range has all later timestamps of the earlier timeline.
 
-**Open.** A lost commit above the end of the log [cannot be told from a later commit with its timestamp](timestamp-of-unlogged-commit.md). If the log ended before the restored disks' state, it continues without a gap, and neither it nor the deployment has any record of the lost history. A record that 4ec7aff2 has written or copied has no end, so N only has to name a commit.
+**Remainder.** A lost commit above the end of the log, or one whose loss 4ec7aff2 has recorded, is [recognized by its time](timestamp-of-unlogged-commit.md).
 
 **Tests.** Scenario `restore-timestamp-of-pruned-history`. `backup`: `TestTimestampOfALostChainIsRefusedAfterPruning`, `TestTimestampAboveAForkMustNameACommitAfterPruning`.
-The open cases have the expected failures `TestReissuedTimestampOfUnloggedCommitIsRefused` and `TestReissuedTimestampOfLostChainWithoutEndIsRefused`.

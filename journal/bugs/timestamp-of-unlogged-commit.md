@@ -10,7 +10,8 @@
 
 **Cost.** Other points there need a time.
 
-**Open.** If a later commit has the lost one's timestamp too, `restore` loads the later history. The log has no record of the lost commit.
-Once the lost period has expired, the same holds for a logged commit [whose loss 4ec7aff2 has recorded](restore-timestamp-of-pruned-history.md).
+**Second fix.** If a later commit had the lost one's timestamp too, `restore` still loaded the later history, because the log has no record of the lost commit.
+A timestamp now needs its time, and is refused if the log dates it over a second away. Asking for the time only after a gap was rejected: disks that return to a state after the log's end leave none.
+A timestamp between two commits counts as of the later one's time. The earlier one may be from before the revert, and so within a second of the lost commit.
 
-**Tests.** `backup`: `TestTimestampAfterAGapMustNameACommit`, and the expected failure `TestReissuedTimestampOfUnloggedCommitIsRefused`.
+**Tests.** `backup`: `TestTimestampAfterAGapMustNameACommit`, `TestTimestampNeedsItsCommitTime` and `TestReissuedTimestampOfUnloggedCommitIsRefused`, with a mutant.

@@ -329,7 +329,7 @@ func TestOlderBaseReplacesADamagedOne(t *testing.T) {
 	damageLastByte(t, a.getBasePath(10, "shard-0000-000000"))
 	damageLastByte(t, a.getBasePath(6, "shard-0000-000000"))
 	location := openLocation(t, a.directory)
-	_, err := Verify(t.Context(), location, RestoreOptions{To: changelog.Point{Timestamp: 130}}, new(bulk.Progress))
+	_, err := Verify(t.Context(), location, RestoreOptions{To: changelog.Point{Timestamp: 130, CommitTime: a.end.Time}}, new(bulk.Progress))
 	require.NoError(t, err)
 	require.ErrorContains(t, verifyLocation(t, a.directory), "the latest state is intact")
 	target := openTarget(t, startEmptyCluster(t))
@@ -341,7 +341,7 @@ func TestOlderBaseReplacesADamagedOne(t *testing.T) {
 	// The base of an earlier chain is no replacement.
 	a.addChain()
 	damageLastByte(t, a.getBasePath(15, "shard-0000-000000"))
-	_, err = Verify(t.Context(), location, RestoreOptions{To: changelog.Point{Timestamp: 170}}, new(bulk.Progress))
+	_, err = Verify(t.Context(), location, RestoreOptions{To: changelog.Point{Timestamp: 170, CommitTime: a.end.Time}}, new(bulk.Progress))
 	require.ErrorContains(t, err, "is damaged")
 }
 

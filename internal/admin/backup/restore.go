@@ -37,7 +37,7 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 		return Result{}, err
 	}
 	// The log may have recorded the loss only after an unfinished restore had started.
-	if err := state.checkNotLost(options); err != nil {
+	if err := state.checkRequest(ctx, options); err != nil {
 		return Result{}, err
 	}
 	if options.Part != (Part{}) && options.To.IsZero() && state.hasLog() {
@@ -54,6 +54,14 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 		return Result{}, job.DescribeFailure("restore", err)
 	}
 	return state.summarize(), nil
+}
+
+// checkRequest returns an error if the state may not be the one that options means.
+func (s *State) checkRequest(ctx context.Context, options RestoreOptions) error {
+	if err := s.checkNotLost(options); err != nil {
+		return err
+	}
+	return s.CheckCommitTime(ctx, options.To)
 }
 
 func (s *Snapshot) checkBeforeRestore(ctx context.Context) error {

@@ -17,7 +17,7 @@ import (
 func Verify(ctx context.Context, store objectstore.Store, options RestoreOptions, progress *bulk.Progress) (Result, error) {
 	state, err := findState(ctx, store, options.To, "")
 	if err == nil {
-		err = state.checkNotLost(options)
+		err = state.checkRequest(ctx, options)
 	}
 	if err != nil {
 		return Result{}, err

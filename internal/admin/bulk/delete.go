@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +19,8 @@ const (
 	maxScansInFlight = 16
 )
 
-// DeleteRange deletes the rows of keyRange, each shard's in key order. A resumed run scans
-// the whole range again, because rows may have been written behind the interrupted one.
+// DeleteRange deletes the rows of keyRange, each shard's in key order. A resumed run scans the whole
+// range again, because a failover may have lost deletes. It keeps the rows that were written after the job's start.
 func DeleteRange(ctx context.Context, owner *job.Job, keyRange client.Range, progress *Progress) error {
 	// After a failover, each commit of this position leaves a range tombstone, which also covers the rows that the failover has lost.
 	position := kv.EncodeDeletedRange(kv.Range{Start: keyRange.Start, End: keyRange.End})
@@ -29,12 +30,25 @@ func DeleteRange(ctx context.Context, owner *job.Job, keyRange client.Range, pro
 		if err := cursor.Commit(ctx, &client.OneShot{}, position); err != nil {
 			return err
 		}
-		err := visitPages(ctx, owner.DB(), keyRange.InShard(shard), progress, owner.RecordRead, func(keys [][]byte) error {
+		err := visitPages(ctx, owner.DB(), keyRange.InShard(shard), owner.RecordRead, func(rows []pageRow) error {
 			var deletion client.OneShot
-			for _, key := range keys {
-				deletion.Delete(key)
+			var deleted Counts
+			for _, row := range rows {
+				if owner.IsResumed() {
+					if row.version > owner.GetStartTimestamp() {
+						continue
+					}
+					deletion.RequireVersion(row.key, row.version)
+				}
+				deletion.Delete(row.key)
+				deleted = deleted.Add(row.counts)
 			}
-			return cursor.Commit(ctx, &deletion, position)
+			err := cursor.Commit(ctx, &deletion, position)
+			if err == nil {
+				progress.Add(deleted)
+				progress.keptRowCount.Add(int64(len(rows)) - deleted.RowCount)
+			}
+			return err
 		})
 		if err != nil {
 			return err
@@ -46,7 +60,12 @@ func DeleteRange(ctx context.Context, owner *job.Job, keyRange client.Range, pro
 // CountRange adds the rows that DeleteRange would delete to progress.
 func CountRange(ctx context.Context, db *client.Client, keyRange client.Range, progress *Progress) error {
 	return forEachShard(ctx, db, func(ctx context.Context, shard int) error {
-		return visitPages(ctx, db, keyRange.InShard(shard), progress, func(client.ReadPoint) {}, func([][]byte) error { return nil })
+		return visitPages(ctx, db, keyRange.InShard(shard), func(client.ReadPoint) {}, func(rows []pageRow) error {
+			for _, row := range rows {
+				progress.Add(row.counts)
+			}
+			return nil
+		})
 	})
 }
 
@@ -59,35 +78,44 @@ func forEachShard(ctx context.Context, db *client.Client, run func(ctx context.C
 	return group.Wait()
 }
 
-// visitPages calls visit with the keys of each page of remaining that is not empty, and recordRead with the read point of every page.
-func visitPages(ctx context.Context, db *client.Client, remaining client.Range, progress *Progress, recordRead func(client.ReadPoint), visit func(keys [][]byte) error) error {
+// pageRow is a row without its value.
+type pageRow struct {
+	key     []byte
+	version client.Timestamp
+	counts  Counts
+}
+
+// visitPages calls visit with each page of remaining that is not empty, and recordRead with the read point
+// of every page. If visit fails a condition, the page is read again.
+func visitPages(ctx context.Context, db *client.Client, remaining client.Range, recordRead func(client.ReadPoint), visit func([]pageRow) error) error {
 	for remaining.Limit = maxPageRowCount; ; {
-		var keys [][]byte
-		var counts Counts
+		var rows []pageRow
 		err := db.View(ctx, func(txn *client.Txn) (err error) {
-			keys, counts, err = readPage(txn, remaining)
+			rows, err = readPage(txn, remaining)
 			recordRead(txn.ReadPoint())
 			return err
 		})
-		if err != nil || len(keys) == 0 {
+		if err != nil || len(rows) == 0 {
 			return err
 		}
-		if err := visit(keys); err != nil {
+		if err := visit(rows); err == nil {
+			remaining.Start = kv.GetSuccessor(rows[len(rows)-1].key)
+		} else if !errors.Is(err, client.ErrConditionFailed) {
 			return err
 		}
-		progress.Add(counts)
-		remaining.Start = kv.GetSuccessor(keys[len(keys)-1])
 	}
 }
 
-func readPage(txn *client.Txn, keyRange client.Range) (keys [][]byte, counts Counts, _ error) {
+func readPage(txn *client.Txn, keyRange client.Range) (rows []pageRow, _ error) {
+	var byteCount int64
 	for row, err := range txn.Scan(keyRange) {
 		if err != nil {
-			return nil, counts, err
+			return nil, err
 		}
-		if keys, counts = append(keys, row.Key), counts.Add(CountRow(row.Key, row.Value)); counts.ByteCount >= maxPageBytes {
+		counts := CountRow(row.Key, row.Value)
+		if rows, byteCount = append(rows, pageRow{row.Key, row.Version, counts}), byteCount+counts.ByteCount; byteCount >= maxPageBytes {
 			break
 		}
 	}
-	return keys, counts, nil
+	return rows, nil
 }

@@ -6,8 +6,9 @@
 // number of rows.
 //
 // A shard's position in the job is the count and the hash of its rows so far. A resumed
-// run is given all rows again, and checks that that many are the same. It writes
-// a batch of those only if the database no longer has all of the batch's values.
+// run is given all rows again, checks that that many are the same, and skips them.
+//
+// Invariant: a resumed run neither overwrites nor deletes a row that others have written since the interruption.
 package bulk
 
 import (
@@ -22,6 +23,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 const (
@@ -55,13 +57,15 @@ type shardBuffer struct {
 	// rowCount and rowHash cover the rows so far. The first skipCount of them were committed by an earlier run.
 	rowCount, skipCount uint64
 	rowHash             *xxhash.Digest
-	// skipPosition is where that run has left the cursor.
+	// skipPosition is the count and the hash of those.
 	skipPosition []byte
+	// laterWrites is nil in a job's first run.
+	laterWrites *laterWrites
 
-	filling, sent *client.OneShot
-	// check requires the values of filling. It is nil unless an earlier run has committed those rows.
-	check  *client.OneShot
-	counts Counts
+	filling, sent kv.Mutations
+	// transaction is built from sent.
+	transaction *client.OneShot
+	counts      Counts
 	// sentDone is nil before the first commit, and closed when the last one has succeeded.
 	sentDone chan struct{}
 }
@@ -97,20 +101,17 @@ func NewLoader(ctx context.Context, owner *job.Job, cursorIndex int, progress *P
 func (l *Loader) Put(key, value []byte) error {
 	shard := l.openShard(l.job.DB().ShardOfKey(key))
 	shard.hashRow(key, value)
-	isLastSkipped := shard.rowCount == shard.skipCount
-	if isLastSkipped && !bytes.Equal(shard.encodePosition(), shard.skipPosition) {
+	counts := CountRow(key, value)
+	switch {
+	case shard.rowCount == shard.skipCount && !bytes.Equal(shard.encodePosition(), shard.skipPosition):
 		return ErrInputChanged
-	}
-	if shard.rowCount <= shard.skipCount {
-		if shard.check == nil {
-			shard.check = new(client.OneShot)
+	case shard.rowCount <= shard.skipCount:
+		l.progress.AddSkipped(counts)
+	default:
+		shard.filling = shard.filling.Append(kv.Mutation{Kind: kv.Put, Key: key, Payload: value})
+		if shard.counts = shard.counts.Add(counts); shard.counts.fills(l.batchBytes) {
+			l.commitBatch(shard)
 		}
-		shard.check.RequireValue(key, value)
-	}
-	shard.filling.Put(key, value)
-	shard.counts = shard.counts.Add(CountRow(key, value))
-	if isLastSkipped || shard.counts.fills(l.batchBytes) {
-		l.commitBatch(shard)
 	}
 	return context.Cause(l.ctx)
 }
@@ -118,9 +119,15 @@ func (l *Loader) Put(key, value []byte) error {
 func (l *Loader) openShard(index int) *shardBuffer {
 	shard := &l.shards[index]
 	if shard.cursor == nil {
-		*shard = shardBuffer{cursor: l.job.OpenCursor(index, l.cursorIndex), rowHash: xxhash.New(), filling: new(client.OneShot), sent: new(client.OneShot)}
-		shard.skipPosition = shard.cursor.Position()
-		shard.skipCount, _ = binary.Uvarint(shard.skipPosition)
+		*shard = shardBuffer{cursor: l.job.OpenCursor(index, l.cursorIndex), rowHash: xxhash.New(), transaction: new(client.OneShot)}
+		position := shard.cursor.Position()
+		if skipCount, countLength := binary.Uvarint(position); countLength > 0 {
+			length := min(countLength+shard.rowHash.Size(), len(position))
+			shard.skipCount, shard.skipPosition, position = skipCount, position[:length], position[length:]
+		}
+		if l.job.IsResumed() {
+			shard.laterWrites = newLaterWrites(position, shard.cursor.GetLastTimestamp())
+		}
 	}
 	return shard
 }
@@ -134,37 +141,35 @@ func (l *Loader) commitBatch(shard *shardBuffer) {
 			return
 		}
 	}
-	batch, check, counts, position, done := shard.filling, shard.check, shard.counts, shard.encodePosition(), make(chan struct{})
-	if check != nil {
-		position = shard.skipPosition
+	rows, counts, position, done := shard.filling, shard.counts, shard.encodePosition(), make(chan struct{})
+	shard.filling, shard.sent, shard.counts, shard.sentDone = shard.sent[:0], rows, Counts{}, done
+	if counts.isOversized(l.batchBytes) {
+		shard.sent = nil
 	}
-	shard.filling, shard.sent, shard.check, shard.counts, shard.sentDone = shard.sent, batch, nil, Counts{}, done
+	commit := l.commitRows
+	if shard.laterWrites != nil {
+		commit = l.commitRowsWithoutLaterWrites
+	}
 	l.commits.Go(func() error {
-		if err := l.commitUnlessPresent(shard.cursor, batch, check, position, counts); err != nil {
+		written, err := commit(shard, rows, position)
+		if err != nil {
 			return err
 		}
-		recycleBatch(batch, counts, l.batchBytes)
+		l.progress.Add(written)
+		l.progress.keptRowCount.Add(counts.RowCount - written.RowCount)
+		recycleBatch(shard.transaction, counts, l.batchBytes)
 		close(done)
 		return nil
 	})
 }
 
-// commitUnlessPresent commits batch unless check, which may be nil, shows that its rows are present.
-// Either transaction rewrites the cursor, so the job notices if a failover loses it.
-func (l *Loader) commitUnlessPresent(cursor *job.Cursor, batch, check *client.OneShot, position []byte, counts Counts) error {
-	if check != nil {
-		if err := cursor.Commit(l.ctx, check, position); err == nil {
-			l.progress.AddSkipped(counts)
-			return nil
-		} else if !errors.Is(err, client.ErrConditionFailed) {
-			return err
-		}
+// commitRows writes rows, and moves the shard's cursor to position.
+func (l *Loader) commitRows(shard *shardBuffer, rows kv.Mutations, position []byte) (written Counts, _ error) {
+	for row := range rows.All() {
+		shard.transaction.Put(row.Key, row.Payload)
+		written = written.Add(CountRow(row.Key, row.Payload))
 	}
-	if err := cursor.Commit(l.ctx, batch, position); err != nil {
-		return err
-	}
-	l.progress.Add(counts)
-	return nil
+	return written, shard.cursor.Commit(l.ctx, shard.transaction, position)
 }
 
 // fills reports whether a batch with counts has reached batchBytes.
@@ -172,10 +177,12 @@ func (counts Counts) fills(batchBytes int64) bool {
 	return counts.ByteCount+counts.RowCount*rowOverheadBytes >= batchBytes
 }
 
+// isOversized reports whether the memory of a batch with counts should be released. Otherwise every shard would retain that of its largest value.
+func (counts Counts) isOversized(batchBytes int64) bool { return counts.ByteCount > 2*batchBytes }
+
 // recycleBatch empties a committed batch, which had counts.
 func recycleBatch(batch *client.OneShot, counts Counts, batchBytes int64) {
-	if counts.ByteCount > 2*batchBytes {
-		// Otherwise every shard would retain the memory of its largest value.
+	if counts.isOversized(batchBytes) {
 		*batch = client.OneShot{}
 	}
 	batch.Reset()

@@ -10,7 +10,7 @@ type Counts struct {
 }
 
 // Progress accumulates Counts. It is safe for concurrent use.
-type Progress struct{ rowCount, byteCount, skippedRowCount atomic.Int64 }
+type Progress struct{ rowCount, byteCount, skippedRowCount, keptRowCount atomic.Int64 }
 
 // Add adds counts to the totals.
 func (p *Progress) Add(counts Counts) {
@@ -41,3 +41,6 @@ func (counts Counts) Add(other Counts) Counts {
 
 // GetSkippedRowCount returns how many of the counted rows an interrupted run had loaded.
 func (p *Progress) GetSkippedRowCount() int64 { return p.skippedRowCount.Load() }
+
+// GetKeptRowCount returns how many rows a resumed run has left alone, because others had written them since. They are not among the counted rows.
+func (p *Progress) GetKeptRowCount() int64 { return p.keptRowCount.Load() }

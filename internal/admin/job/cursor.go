@@ -63,6 +63,9 @@ func (c *Cursor) Position() []byte {
 	return c.value[1:]
 }
 
+// GetLastTimestamp returns the timestamp of the cursor's last commit, or that of the job's start if there is none.
+func (c *Cursor) GetLastTimestamp() client.Timestamp { return max(c.version, c.header.version) }
+
 // Commit adds a move of the cursor to transaction, and commits that. It returns ErrProgressLost,
 // and writes nothing, if the job has ended or the cursor has changed since this run last wrote it.
 func (c *Cursor) Commit(ctx context.Context, transaction *client.OneShot, position []byte) error {

@@ -52,7 +52,8 @@ type Precondition func(txn *client.Txn, unfinished *Definition) error
 type Job struct {
 	target Target
 	// header holds the description. The keys of the cursors start with its key and a slash.
-	header jobRow
+	header    jobRow
+	isResumed bool
 
 	mutex   sync.Mutex
 	cursors map[string]*Cursor
@@ -75,7 +76,7 @@ func Start(ctx context.Context, target Target, definition Definition, preconditi
 			return err
 		}
 		job = &Job{target: target, header: header, cursors: map[string]*Cursor{}, lastReads: map[client.TimelineID]client.Timestamp{}}
-		if unfinished != nil {
+		if job.isResumed = unfinished != nil; job.isResumed {
 			return job.loadCursors(txn)
 		}
 		job.header.key = []byte(kv.JobKeyPrefix + definition.Name)
@@ -113,6 +114,12 @@ func (j *Job) loadCursors(txn *client.Txn) error {
 
 // DB returns the client through which the job commits.
 func (j *Job) DB() *client.Client { return j.target.DB }
+
+// IsResumed reports whether an earlier run has started the job.
+func (j *Job) IsResumed() bool { return j.isResumed }
+
+// GetStartTimestamp returns the commit timestamp at which the job's first run began.
+func (j *Job) GetStartTimestamp() client.Timestamp { return j.header.version }
 
 // GetCondition returns what a write without a Cursor must require. It holds until the job ends.
 func (j *Job) GetCondition() *pb.Condition {

@@ -147,7 +147,7 @@ func TestRestoreFailsAfterFailoverAndResumes(t *testing.T) {
 	o.requireFinishedJob(input)
 }
 
-func TestResumedImportWritesRowsThatHaveChanged(t *testing.T) {
+func TestResumedImportKeepsLaterWrites(t *testing.T) {
 	t.Parallel()
 	o, input := startJobTarget(t, 2), generateJobInput()
 	process, pipe, wait := o.startHalfImport(input)
@@ -159,6 +159,11 @@ func TestResumedImportWritesRowsThatHaveChanged(t *testing.T) {
 	o.requireNoError(pipe.Close())
 	o.runJob(nil, true, "", "delete", "row/000001")
 	o.runJob(nil, true, "", "put", "row/002000", "other")
-	o.runJob(input, true, "resumed", "import", "-")
+	o.runJob(nil, true, "", "put", "row/019999", "other")
+	o.runJob(input, true, "kept 1 rows", "import", "-")
+	rows := bytes.SplitAfter(input, []byte("\n"))
+	rows[1], rows[2000], rows[19999] = nil, []byte(`{"key":"row/002000","value":"other"}`+"\n"), []byte(`{"key":"row/019999","value":"other"}`+"\n")
+	o.requireFinishedJob(bytes.Join(rows, nil))
+	o.runJob(input, true, "imported 20000 rows", "import", "-")
 	o.requireFinishedJob(input)
 }

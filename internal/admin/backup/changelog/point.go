@@ -11,6 +11,9 @@ import (
 // TimestampPrefix starts the text of a Point without a Time.
 const TimestampPrefix = "timestamp:"
 
+// CommitTimeSeparator precedes the CommitTime in that text.
+const CommitTimeSeparator = "@"
+
 // Position is a prefix of the commit order: the commits up to Timestamp. None of
 // them has a wall time above Time, and no later commit has one below it.
 type Position struct {
@@ -23,6 +26,8 @@ type Position struct {
 type Point struct {
 	Time      time.Time
 	Timestamp client.Timestamp
+	// CommitTime is when Timestamp was issued. It identifies the history, because restored disks issue timestamps again.
+	CommitTime time.Time
 }
 
 // IsZero reports whether p is unset.
@@ -44,6 +49,7 @@ func (p Point) GetPredecessor() Point {
 	return Point{Time: p.Time.Add(-time.Nanosecond)}
 }
 
+// String omits the CommitTime.
 func (p Point) String() string {
 	switch {
 	case p.IsZero():

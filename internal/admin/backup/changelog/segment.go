@@ -28,6 +28,8 @@ type Header struct {
 	LostChains []LostChain `json:"lost_chains,omitempty"`
 	// SegmentInterval is how long the writer collects commits for a segment. It is zero if 148423d wrote this one.
 	SegmentInterval time.Duration `json:"segment_interval_ns,omitempty"`
+	// Retention is how far back the backup must be able to restore. It is zero if no writer since 36b4e663 has been told.
+	Retention time.Duration `json:"retention_ns,omitempty"`
 	// FromStandby means that the standby site has served the feed at End. It is not stored.
 	FromStandby bool `json:"-"`
 	// TimeIndex has the first commit with each wall time.
@@ -89,6 +91,18 @@ func (h Header) resolve(point Point) Position {
 		position.Time = point.Time.UTC()
 	}
 	return position
+}
+
+// DateTimestamp returns the time of the segment's commit at timestamp. Unless isCommit, it returns the segment's next time above timestamp.
+func (h Header) DateTimestamp(timestamp client.Timestamp, isCommit bool) time.Time {
+	if isCommit {
+		for _, entry := range slices.Backward(h.TimeIndex) {
+			if entry.Timestamp <= timestamp {
+				return time.Unix(0, entry.UnixNanos).UTC()
+			}
+		}
+	}
+	return h.resolve(Point{Timestamp: timestamp}).Time
 }
 
 // Segment is a segment in memory.

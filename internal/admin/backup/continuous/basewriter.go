@@ -53,10 +53,10 @@ func (w *baseWriter) maintainBases(ctx context.Context) error {
 }
 
 func (w *baseWriter) pruneIfDue(ctx context.Context, last changelog.Header) error {
-	if w.isPruned && w.archive.CountExpiredBases(last, w.options.Retention) == 0 {
+	if w.isPruned && w.archive.CountExpiredBases(last, w.options.getPrunedAge()) == 0 {
 		return nil
 	}
-	err := w.archive.Prune(ctx, last, w.options.Retention)
+	err := w.archive.Prune(ctx, last, w.options.getPrunedAge())
 	w.isPruned = err == nil
 	return err
 }

@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - The archive is the only state, so the process can restart on any machine.
+//   - Each segment stores the retention, which only Options.ShortensRetention lowers.
 //   - If the feed cannot resume at the end of the log, a new chain starts, and gets its own base.
 //   - A base is written only once the log has passed its timestamp on its timeline, and its site has
 //     confirmed the log's history up to there. So the log continues it, even if a failover has lost commits meanwhile.
@@ -32,13 +33,15 @@ const (
 	maxBaseRetryInterval = 5 * time.Minute
 )
 
-// Options configures Run. The durations must be positive.
+// Options configures Run. The intervals must be positive.
 type Options struct {
 	// Standby reads from the standby site while that can serve, and otherwise from the primary.
 	Standby bool
-	// Retention is how far back a restore must be able to go.
-	Retention    time.Duration
-	BaseInterval time.Duration
+	// Retention is how far back a restore must be able to go. Zero means the one that the location stores, or DefaultRetention for a new location.
+	Retention time.Duration
+	// ShortensRetention permits a Retention below the stored one.
+	ShortensRetention bool
+	BaseInterval      time.Duration
 	// SegmentInterval is the longest time for which commits are collected before they are stored.
 	SegmentInterval time.Duration
 	Logger          *slog.Logger
@@ -58,9 +61,8 @@ func (o Options) getMaxClockOffset() time.Duration {
 
 // Run backs up db to store until ctx ends. It retries after every error that can pass.
 func Run(ctx context.Context, db *client.Client, store objectstore.Store, options Options) error {
-	if min(options.Retention, options.BaseInterval, options.SegmentInterval) <= 0 {
-		return fmt.Errorf("the retention (%s), the base interval (%s) and the segment interval (%s) must be positive",
-			options.Retention, options.BaseInterval, options.SegmentInterval)
+	if min(options.BaseInterval, options.SegmentInterval) <= 0 {
+		return fmt.Errorf("the base interval (%s) and the segment interval (%s) must be positive", options.BaseInterval, options.SegmentInterval)
 	}
 	if options.getLocalTime == nil {
 		options.getLocalTime = time.Now
@@ -70,6 +72,9 @@ func Run(ctx context.Context, db *client.Client, store objectstore.Store, option
 		return err
 	}
 	if err := cmp.Or(archive.CheckDeployment(db), archive.CheckOwnership(ctx)); err != nil {
+		return err
+	}
+	if options.Retention, err = selectRetention(archive, options); err != nil {
 		return err
 	}
 	status, err := loadStatus(ctx, archive, options)

@@ -144,6 +144,18 @@ func (f *fixture) waitForBackup() (point changelog.Point) {
 	return point
 }
 
+// datePoint returns the point of a commit, once the running backup has it.
+func (f *fixture) datePoint(timestamp client.Timestamp) changelog.Point {
+	f.t.Helper()
+	f.waitForBackup()
+	point := changelog.Point{Timestamp: timestamp}
+	state, err := f.openArchive().FindState(f.t.Context(), point)
+	require.NoError(f.t, err)
+	point.CommitTime, err = state.FetchCommitTime(f.t.Context())
+	require.NoError(f.t, err)
+	return point
+}
+
 func (f *fixture) commit(build func(*client.OneShot)) client.Timestamp {
 	f.t.Helper()
 	var transaction client.OneShot
@@ -340,7 +352,7 @@ func TestRetentionKeepsOnlyWhatItsPeriodNeeds(t *testing.T) {
 	firstBase := source.openArchive().Bases[0]
 	incomplete := source.store.Join("base").Join("000000000000")
 	require.NoError(t, incomplete.Create(t.Context(), "shard-0000-000000", nil))
-	source.options.Retention, source.options.BaseInterval = time.Second, 300*time.Millisecond
+	source.options.Retention, source.options.BaseInterval, source.options.ShortensRetention = time.Second, 300*time.Millisecond, true
 	stop := source.startBackup()
 	poller.WaitUntil(t, "the log of the first base has expired", func() bool {
 		_, err := source.openArchive().Log.ReadHeader(t.Context(), firstBase.LogStart.Sequence)
@@ -443,7 +455,7 @@ func TestUndoRevertsTheWindowAndSkipsLaterChanges(t *testing.T) {
 	requireActions := func(dryRun bool, pageBytes int) {
 		t.Helper()
 		var actions []string
-		options := undo.Options{Prefix: []byte("p/"), From: from, To: to, DryRun: dryRun, PageBytes: pageBytes}
+		options := undo.Options{Prefix: []byte("p/"), From: from, To: to, DryRun: dryRun, PageBytes: pageBytes, AllowsPartialTransactions: true}
 		options.Report = func(key []byte, action undo.Action) error {
 			if actions = append(actions, fmt.Sprintf("%s %s", action, key)); dryRun || len(actions) > 1 {
 				return nil

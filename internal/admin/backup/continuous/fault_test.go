@@ -169,7 +169,7 @@ func TestFullStoreIsPruned(t *testing.T) {
 	stop := source.startBackup()
 	poller.WaitUntil(t, "there are three bases", func() bool { return len(source.openArchive().Bases) >= 3 })
 	stop()
-	source.options.Retention, source.options.BaseInterval = time.Millisecond, time.Hour
+	source.options.Retention, source.options.BaseInterval, source.options.ShortensRetention = time.Millisecond, time.Hour, true
 	source.runUntilExit(fullStore{source.store, new(atomic.Bool)})
 	source.waitForBackup()
 }
@@ -196,34 +196,33 @@ func TestUndoIgnoresCommitsThatAPromotionHasLost(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, t.TempDir(), localcluster.Options{StandbyNodeCount: 1})
 	source.SkipsSuspendedStandby = true
-	runUndo := func(from, to client.Timestamp) error {
-		options := undo.Options{From: changelog.Point{Timestamp: from}, To: changelog.Point{Timestamp: to}, PageBytes: 1 << 20}
+	runUndo := func(commit changelog.Point) error {
+		options := undo.Options{From: commit, To: commit, PageBytes: 1 << 20}
 		options.Report = func([]byte, undo.Action) error { return nil }
 		return undo.Run(t.Context(), source.Target, source.store, options, new(bulk.Progress))
 	}
 	source.runCommand("txn", "put deleted old", "put changed old", "put twice old")
 	stop := source.startBackup()
-	mistake := source.commit(func(transaction *client.OneShot) {
+	mistake := source.datePoint(source.commit(func(transaction *client.OneShot) {
 		transaction.Delete([]byte("deleted"))
 		transaction.Delete([]byte("twice"))
 		transaction.Put([]byte("changed"), []byte("bad"))
-	})
+	}))
 	source.runCommand("txn", "put twice new")
 	source.runCommand("txn", "delete twice")
 	source.runCommand("verify")
 	source.runCommand("standby", "suspend")
 	source.runCommand("local", "link", "--cut")
-	require.NoError(t, runUndo(mistake, mistake))
+	require.NoError(t, runUndo(mistake))
 	source.runCommand("txn", "put lost value")
-	lostDeletion := source.commit(func(transaction *client.OneShot) { transaction.Delete([]byte("lost")) })
-	source.waitForBackup()
+	lostDeletion := source.datePoint(source.commit(func(transaction *client.OneShot) { transaction.Delete([]byte("lost")) }))
 	stop()
 	require.NoError(t, source.cluster.Kill(source.cluster.NodeIDsOf(localcluster.East)...))
 	source.runCommand("promote", "--force", "--allow-unreported-loss", "--site", localcluster.West)
 	source.startBackup()
 
-	require.Error(t, runUndo(lostDeletion, lostDeletion))
-	require.NoError(t, runUndo(mistake, mistake))
+	require.Error(t, runUndo(lostDeletion))
+	require.NoError(t, runUndo(mistake))
 	source.requireRows(map[string]string{"deleted": "old", "changed": "old"})
 }
 

@@ -270,7 +270,7 @@ func (w *logWriter) queueSegment(ctx context.Context, builder *changelog.Builder
 		return
 	}
 	segment := builder.Cut()
-	segment.SegmentInterval = w.options.SegmentInterval
+	segment.SegmentInterval, segment.Retention = w.options.SegmentInterval, w.options.Retention
 	encoded := &encodedSegment{header: segment.Header, done: make(chan struct{})}
 	w.previous, w.hasGap, w.unreachableSince = segment.Header, false, time.Time{}
 	select {

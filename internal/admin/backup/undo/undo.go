@@ -7,6 +7,7 @@
 // Invariants:
 //   - A row is written only on the condition that it is exactly as the window left it. An absent row has no
 //     version, so the log and the change feed must show no write up to the read that the transaction validates.
+//   - Unless the caller allows it, nothing is written if a transaction of the window has keys both under the prefix and outside it.
 //   - Logged commits that the deployment has lost count neither as part of the window nor as later changes.
 //   - A row that already has its old value is not written, so a repeated run continues an interrupted one.
 package undo
@@ -58,6 +59,10 @@ type Options struct {
 	DryRun bool
 	// IgnoresGaps restores a deleted row even if it may have been written and deleted again in a gap of the log.
 	IgnoresGaps bool
+	// AllowsPartialTransactions reverts the rows under Prefix even of transactions that have also written other keys.
+	AllowsPartialTransactions bool
+	// ReportPartial, which may be nil, gets those transactions before any row is written.
+	ReportPartial func(PartialTransaction) error
 	// PageBytes bounds the keys and the old values in memory.
 	PageBytes int
 	// Report gets each key that the window has changed, in ascending order, once its action has committed.
@@ -68,6 +73,9 @@ type Options struct {
 func Run(ctx context.Context, target job.Target, store objectstore.Store, options Options, progress *bulk.Progress) error {
 	window, err := openWindow(ctx, target.DB, store, options)
 	if err != nil {
+		return err
+	}
+	if err := window.checkWholeTransactions(ctx, target.DB, options); err != nil {
 		return err
 	}
 	writer := &writer{db: target.DB, progress: progress}
@@ -128,11 +136,27 @@ func openWindow(ctx context.Context, db *client.Client, store objectstore.Store,
 	}
 	w := &window{archive: archive, before: before, span: before.Span}
 	w.span.First, w.span.Last, w.span.After, w.span.UpTo = before.Span.Last, sequence, before.Position.Timestamp, end.Timestamp
-	if err = w.findLaterSpans(ctx, db, last, options.IgnoresGaps); err == nil && options.To.Time.IsZero() {
-		// The timestamp may be that of a lost commit which the log has never had.
-		_, err = archive.FindState(ctx, options.To)
+	if err := w.findLaterSpans(ctx, db, last, options.IgnoresGaps); err != nil {
+		return nil, err
 	}
-	return w, err
+	for _, bound := range []changelog.Point{options.To, options.From} {
+		if err := checkBound(ctx, archive, bound); err != nil {
+			return nil, err
+		}
+	}
+	return w, nil
+}
+
+// checkBound refuses a timestamp that may be that of a lost commit which the log has never had.
+func checkBound(ctx context.Context, archive *backup.Archive, bound changelog.Point) error {
+	if !bound.Time.IsZero() {
+		return nil
+	}
+	state, err := archive.FindState(ctx, bound)
+	if err != nil {
+		return err
+	}
+	return state.CheckCommitTime(ctx, bound)
 }
 
 // waitUntilCurrent returns once the log has every commit so far.

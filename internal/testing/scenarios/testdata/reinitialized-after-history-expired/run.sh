@@ -27,7 +27,7 @@ if ! is_control_run; then
 	echo "the history expired after $round imports"
 fi
 # The short retention stands for a deployment that runs for longer than the retention.
-start_backup --retention 5s
+start_backup --retention 5s --shorten-retention
 sleep 20
 cut -c 1-260 "$directory/backup.log"
 run_cli restore "$location" --list

@@ -6,7 +6,7 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 location=$directory/backup target=$directory/target
 clean_up_extra() { cluster=$target delete_cluster; }
 put_row() { run_cli put --output json "$@" | jq --raw-output --exit-status .commit_timestamp; }
-is_timestamp_covered() { run_cli restore "$location" --dry-run --to "timestamp:$1"; }
+is_timestamp_covered() { run_cli restore "$location" --dry-run --to "$(date_timestamp "$location" "$1")"; }
 
 run_step run_cli local up --shards 4 --memory 400MiB
 run_step put_row shipment/1 booked
@@ -24,7 +24,7 @@ wait_until is_timestamp_covered "$(get_last_line)"
 
 cluster=$target
 run_step run_cli local up --shards 4 --memory 400MiB --primary-nodes 1 --no-standby
-run_cli restore "$location" --to "timestamp:$timestamp" >"$directory/step.log" 2>&1
+run_cli restore "$location" --to "$(date_timestamp "$location" "$timestamp")" >"$directory/step.log" 2>&1
 exit_code=$? summary=$(get_last_line) value=$(run_cli get shipment/1 2>&1)
 cluster=$directory/cluster
 [ "$exit_code" -ne 0 ] || [ "$value" = shipped ] || report_failure "commit $timestamp wrote \"shipped\", but the restored row is \"$value\": $summary"

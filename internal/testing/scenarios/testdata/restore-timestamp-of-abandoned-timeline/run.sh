@@ -34,7 +34,7 @@ wait_for_backup
 run_cli restore "$location" --list
 
 cluster=$target run_step run_cli local up --shards 2 --memory 400MiB --primary-nodes 1 --no-standby
-cluster=$target run_cli restore "$location" --to "timestamp:$timestamp" >"$directory/step.log" 2>&1
+cluster=$target run_cli restore "$location" --to "$(date_timestamp "$location" "$timestamp")" >"$directory/step.log" 2>&1
 exit_code=$? summary=$(get_last_line) value=$(cluster=$target run_cli get shipment/1 2>&1)
 [ "$exit_code" -ne 0 ] || [ "$value" = shipped ] || report_failure "commit $timestamp wrote \"shipped\", but the restored row is \"$value\": $summary"
 report_success "$summary"

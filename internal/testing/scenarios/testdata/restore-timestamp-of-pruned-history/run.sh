@@ -9,7 +9,7 @@ source "$script_directory/../lib/python.sh" || exit 2
 put_row() { run_cli put --output json "$@" | jq --raw-output --exit-status .commit_timestamp; }
 # start_primary_backup RETENTION
 start_primary_backup() {
-	"$binary" --dir "$cluster" backup --continuous "$location" --standby=false --segment-interval 500ms --retention "$1" 2>>"$directory/backup.log" &
+	"$binary" --dir "$cluster" backup --continuous "$location" --standby=false --segment-interval 500ms --retention "$1" --shorten-retention 2>>"$directory/backup.log" &
 	background_pid=$!
 }
 # has_new_period TIMESTAMP succeeds once the last of period_count periods starts after the gap, and ends above TIMESTAMP.
@@ -56,6 +56,6 @@ stop_backup
 start_primary_backup 1h
 run_step write_past_timestamp "$timestamp"
 poll_until 60 has_new_period "$timestamp" || report_setup_error "the backup has not reached timestamp $timestamp in $period_count periods"
-require_refusal restore "$location" --dry-run --to "timestamp:$timestamp"
-require_refusal undo "$location" --prefix shipment/ --from "timestamp:$timestamp" --to "timestamp:$timestamp"
+require_refusal restore "$location" --dry-run --to "$(date_timestamp "$location" "$timestamp")"
+require_refusal undo "$location" --prefix shipment/ --from "$(date_timestamp "$location" "$timestamp")" --to "$(date_timestamp "$location" "$timestamp")"
 report_success "$(get_last_line)"

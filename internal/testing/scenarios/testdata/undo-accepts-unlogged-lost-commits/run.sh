@@ -23,7 +23,8 @@ run_step run_cli promote --force
 run_step run_cli local link --heal
 run_step run_cli local restart east
 run_step run_cli rejoin --site east
-run_cli undo "$location" --prefix shipment/ --from "timestamp:$first" --to "timestamp:$last" >"$directory/step.log" 2>&1 || report_success "$(get_last_line)"
+wait_for_backup
+run_cli undo "$location" --prefix shipment/ --from "$(date_timestamp "$location" "$first")" --to "$(date_timestamp "$location" "$last")" >"$directory/step.log" 2>&1 || report_success "$(get_last_line)"
 summary=$(get_last_line)
 run_step run_cli reconcile apply --all
 has_value shipment/2 booked || report_failure "the undo of a window that ends at a lost commit succeeded ($summary), and apply --all then wrote the mistake"

@@ -28,7 +28,8 @@ run_step import_documents
 ! is_control_run || run_step run_cli delete --prefix document/
 last_timestamp=$(commit_marker)
 
-run_step measure_peak_memory "$binary" --dir "$cluster" undo "$directory/backup" --prefix document/ --from "timestamp:$first_timestamp" --to "timestamp:$last_timestamp" --memory 32MiB
+wait_until run_cli restore "$directory/backup" --dry-run --to "$(date --utc +%FT%T.%NZ)"
+run_step measure_peak_memory "$binary" --dir "$cluster" undo "$directory/backup" --prefix document/ --from "$(date_timestamp "$directory/backup" "$first_timestamp")" --to "$(date_timestamp "$directory/backup" "$last_timestamp")" --memory 32MiB
 peak_kib=$(get_last_line)
 ((peak_kib <= memory_limit_kib)) || report_failure "undo --memory 32MiB needs $((peak_kib / 1024)) MiB for $row_count rows of 1 MiB"
 row_count_after=$(run_cli export --prefix document/ 2>/dev/null | wc -l)

@@ -37,9 +37,9 @@ if ! is_control_run; then
 	run_step run_cli promote --force
 fi
 wait_for_new_base
-if ! run_cli undo --without-standby "$location" --prefix invoice/ --from "timestamp:$deletion_timestamp" --to "timestamp:$deletion_timestamp" >"$directory/step.log" 2>&1; then
+if ! run_cli undo --without-standby "$location" --prefix invoice/ --from "$(date_timestamp "$location" "$deletion_timestamp")" --to "$(date_timestamp "$location" "$deletion_timestamp")" >"$directory/step.log" 2>&1; then
 	grep --quiet 'have lost the commits' "$directory/step.log" || report_setup_error "the undo failed"
 fi
 ! has_value invoice/1 lost || record_failure "undo wrote a row that this history never had: $(get_last_line)"
-! is_time_covered "timestamp:$((deletion_timestamp - 1))" || record_failure "restore --dry-run accepted a state with the lost row"
+! is_time_covered "$(date_timestamp "$location" "$((deletion_timestamp - 1))")" || record_failure "restore --dry-run accepted a state with the lost row"
 report_result "undo and restore refused the commits that were lost below the fork"

@@ -1,0 +1,37 @@
+package mutation
+
+func init() { mutants = append(mutants, defaultMutants...) }
+
+// defaultMutants each let a command or a read with default settings lose data or answer wrongly.
+var defaultMutants = []mutant{
+	{
+		name: "a resumed import overwrites later writes", test: "TestResumedLoaderKeepsLaterWritesAndOverwritesItsOwn",
+		original:    `commit = l.commitRowsWithoutLaterWrites`,
+		replacement: `_ = commit`,
+	},
+	{
+		name: "a resumed import forgets the earlier interruptions", test: "TestResumedLoaderKeepsLaterWritesAndOverwritesItsOwn",
+		original:    `period.after < version && version <= period.upTo`,
+		replacement: `false`,
+	},
+	{
+		name: "a resumed deletion deletes later writes", test: "TestResumedDeletionKeepsLaterWrites",
+		original:    `row.version > owner.GetStartTimestamp()`,
+		replacement: `false`,
+	},
+	{
+		name: "Backup: the retention is shortened without a confirmation", test: "TestLocationKeepsItsRetention",
+		original:    `case requested < stored:`,
+		replacement: `case false:`,
+	},
+	{
+		name: "Backup: an undo reverts parts of transactions unasked", test: "TestUndoOfPartialTransactionsNeedsPermission",
+		original:    `options.AllowsPartialTransactions || options.DryRun`,
+		replacement: `true`,
+	},
+	{
+		name: "Backup: a timestamp's commit time is not compared", test: "TestReissuedTimestampOfUnloggedCommitIsRefused",
+		original:    `commitTime.Sub(point.CommitTime).Abs() > maxCommitTimeError`,
+		replacement: `false`,
+	},
+}
