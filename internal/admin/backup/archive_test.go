@@ -290,8 +290,8 @@ func TestFrozenBackupWithoutDigestsRestoresAndContinues(t *testing.T) {
 	a.appendSegments(1)
 	require.NoError(t, verifyLocation(t, a.directory))
 	for point, expected := range map[changelog.Point]map[string]string{
-		{Timestamp: 4784129}: {"account/1": "200", "shipment/1": "booked", "shipment/2": "booked"},
-		{}:                   {"account/1": "205", "shipment/2": "booked", "key": ""},
+		{Timestamp: 4784129, CommitTime: time.Date(2027, 1, 8, 14, 48, 59, 0, time.UTC)}: {"account/1": "200", "shipment/1": "booked", "shipment/2": "booked"},
+		{}: {"account/1": "205", "shipment/2": "booked", "key": ""},
 	} {
 		target := openTarget(t, startEmptyCluster(t))
 		_, err := Restore(t.Context(), target, openLocation(t, a.directory), RestoreOptions{To: point}, new(bulk.Progress))
