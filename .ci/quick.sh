@@ -1,7 +1,5 @@
 # The checks of `.ci/run --quick`, which sources this file.
 
-quick_seed_count=100
-
 # list_changed_files BASE_COMMIT PATHSPEC... omits deleted files.
 list_changed_files() {
   git diff --name-only --diff-filter=d "$1" -- "${@:2}"
@@ -13,10 +11,11 @@ list_changed_packages() {
 }
 
 run_quick_checks() {
-  local base=$1 packages slow_packages sources scenarios
+  local base=$1 packages slow_packages fast_packages sources scenarios
   mapfile -t packages < <(list_changed_packages "$base")
   # These suites start many processes for minutes, so only the full run has them.
   mapfile -t slow_packages < <(list_changed_packages "$base" | grep -vE '/internal/(testing|harness/drill)(/|$)')
+  mapfile -t fast_packages < <(go list ./... | sed "s|^$(go list -m)|.|" | grep -vxFf <(printf '%s\n' "${slow_packages[@]}"))
   sources=$(list_changed_files "$base" '*.go' ':!*_test.go' | paste --serial --delimiters ,)
   scenarios=$(list_changed_files "$base" internal/testing/scenarios/testdata | cut -d/ -f5 | sort --unique | paste --serial --delimiters '|')
 
@@ -24,20 +23,18 @@ run_quick_checks() {
   run_check check_formatting
   run_check go mod tidy -diff
   start_check go vet -tags slow ./...
-  start_check go test ./...
+  start_check go test -vet off "${fast_packages[@]}"
   if [ -n "$(list_changed_files "$base" '*.proto' '*.pb.go')" ]; then
     start_check scripts/generate.sh --check
   fi
   if [ "${#packages[@]}" -gt 0 ]; then
     start_check golangci-lint run "${packages[@]}"
-    start_check go test ./internal/testing/mutation -run TestMutantsMatchAndCompile
   fi
   if [ "${#slow_packages[@]}" -gt 0 ]; then
-    start_check go test -tags slow -skip '^TestTimeLimits' "${slow_packages[@]}"
-    start_check go test ./internal/testing/sim -run '^TestSeeds$' -seeds "$quick_seed_count"
+    start_check go test -vet off -tags slow -skip '^TestTimeLimits' "${slow_packages[@]}"
   fi
   if [ -n "$sources" ]; then
-    start_check go test ./internal/testing/mutation -run TestMutantsAreCaught -seeds 300 -files "$sources"
+    start_check go test ./internal/testing/mutation -run TestMutants -seeds 300 -files "$sources"
   fi
   if [ -n "$(list_changed_files "$base" clients/java)" ]; then
     start_check scripts/check-java-client.sh

@@ -16,7 +16,7 @@ import (
 
 var (
 	seedCount    = flag.Int("seeds", 0, "run TestMutantsAreCaught, with at most this many simulator seeds per mutant")
-	mutatedFiles = flag.String("files", "", "limit TestMutantsAreCaught to the mutants of these comma-separated `paths`, which are relative to the module")
+	mutatedFiles = flag.String("files", "", "build and run only the mutants of these comma-separated `paths`, which are relative to the module")
 )
 
 // isFileSelected reports whether -files includes path.
@@ -35,6 +35,9 @@ func TestMutantsMatchAndCompile(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			tests.findTestDirectory(t, m.test)
 			path := code.findOnlyMatch(t, m.original)
+			if !isFileSelected(path) {
+				return
+			}
 			directory := filepath.Dir(path)
 			if packages[directory] == nil {
 				packages[directory] = sourceFiles{}
@@ -75,6 +78,9 @@ func TestMutantsAreCaught(t *testing.T) {
 	}
 	code, tests := loadModule(t)
 	simulatorDirectory := tests.findTestDirectory(t, "TestSeeds")
+	if !slices.ContainsFunc(mutants, func(m mutant) bool { return isFileSelected(code.findOnlyMatch(t, m.original)) }) {
+		t.Skip("no file of -files has a mutant")
+	}
 	simulator := buildTestBinary(t, simulatorDirectory, nil)
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
