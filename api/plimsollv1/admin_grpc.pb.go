@@ -23,6 +23,7 @@ const (
 	Admin_RunProcedure_FullMethodName              = "/plimsoll.v1.Admin/RunProcedure"
 	Admin_ReformGroups_FullMethodName              = "/plimsoll.v1.Admin/ReformGroups"
 	Admin_CollectDigests_FullMethodName            = "/plimsoll.v1.Admin/CollectDigests"
+	Admin_CompactTables_FullMethodName             = "/plimsoll.v1.Admin/CompactTables"
 	Admin_ListSnapshots_FullMethodName             = "/plimsoll.v1.Admin/ListSnapshots"
 	Admin_ReleaseSnapshots_FullMethodName          = "/plimsoll.v1.Admin/ReleaseSnapshots"
 	Admin_ListLostTransactions_FullMethodName      = "/plimsoll.v1.Admin/ListLostTransactions"
@@ -53,6 +54,9 @@ type AdminClient interface {
 	ReformGroups(ctx context.Context, in *ReformGroupsRequest, opts ...grpc.CallOption) (*ReformGroupsResponse, error)
 	// CollectDigests returns a digest from every replica of this site.
 	CollectDigests(ctx context.Context, in *CollectDigestsRequest, opts ...grpc.CallOption) (*CollectDigestsResponse, error)
+	// CompactTables removes deleted and overwritten values from the tables of this node, and reports its progress
+	// until their files are gone. Cancelling the call stops it. Call it on every node of both sites.
+	CompactTables(ctx context.Context, in *CompactTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompactionProgress], error)
 	// ListSnapshots returns the snapshots that are pinned on this node.
 	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// ReleaseSnapshots releases snapshots on this node. Call it on every node of their site.
@@ -132,6 +136,25 @@ func (c *adminClient) CollectDigests(ctx context.Context, in *CollectDigestsRequ
 	}
 	return out, nil
 }
+
+func (c *adminClient) CompactTables(ctx context.Context, in *CompactTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompactionProgress], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[1], Admin_CompactTables_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[CompactTablesRequest, CompactionProgress]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_CompactTablesClient = grpc.ServerStreamingClient[CompactionProgress]
 
 func (c *adminClient) ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -251,6 +274,9 @@ type AdminServer interface {
 	ReformGroups(context.Context, *ReformGroupsRequest) (*ReformGroupsResponse, error)
 	// CollectDigests returns a digest from every replica of this site.
 	CollectDigests(context.Context, *CollectDigestsRequest) (*CollectDigestsResponse, error)
+	// CompactTables removes deleted and overwritten values from the tables of this node, and reports its progress
+	// until their files are gone. Cancelling the call stops it. Call it on every node of both sites.
+	CompactTables(*CompactTablesRequest, grpc.ServerStreamingServer[CompactionProgress]) error
 	// ListSnapshots returns the snapshots that are pinned on this node.
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
 	// ReleaseSnapshots releases snapshots on this node. Call it on every node of their site.
@@ -293,6 +319,9 @@ func (UnimplementedAdminServer) ReformGroups(context.Context, *ReformGroupsReque
 }
 func (UnimplementedAdminServer) CollectDigests(context.Context, *CollectDigestsRequest) (*CollectDigestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CollectDigests not implemented")
+}
+func (UnimplementedAdminServer) CompactTables(*CompactTablesRequest, grpc.ServerStreamingServer[CompactionProgress]) error {
+	return status.Error(codes.Unimplemented, "method CompactTables not implemented")
 }
 func (UnimplementedAdminServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
@@ -409,6 +438,17 @@ func _Admin_CollectDigests_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Admin_CompactTables_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(CompactTablesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).CompactTables(m, &grpc.GenericServerStream[CompactTablesRequest, CompactionProgress]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_CompactTablesServer = grpc.ServerStreamingServer[CompactionProgress]
 
 func _Admin_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListSnapshotsRequest)
@@ -654,6 +694,11 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "RunProcedure",
 			Handler:       _Admin_RunProcedure_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "CompactTables",
+			Handler:       _Admin_CompactTables_Handler,
 			ServerStreams: true,
 		},
 	},

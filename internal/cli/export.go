@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,21 +23,9 @@ func formatCounts(counts bulk.Counts) string {
 // trackProgress runs transfer, reports its progress every second, and returns the totals.
 func (a *app) trackProgress(verb string, transfer func(*bulk.Progress) error) (bulk.Counts, error) {
 	var progress bulk.Progress
-	var reporter sync.WaitGroup
-	done := make(chan struct{})
-	reporter.Go(func() {
-		for ticks := time.Tick(time.Second); ; {
-			select {
-			case <-done:
-				return
-			case <-ticks:
-				a.reportProgress("%s %s so far", verb, formatCounts(progress.GetCounts()))
-			}
-		}
-	})
+	stopReports := a.startProgressReports(func() string { return fmt.Sprintf("%s %s so far", verb, formatCounts(progress.GetCounts())) })
 	err := transfer(&progress)
-	close(done)
-	reporter.Wait()
+	stopReports()
 	if rowCount := progress.GetSkippedRowCount(); rowCount > 0 && err == nil {
 		a.reportProgress("resumed: an interrupted run had loaded %d of the rows, which keep any later changes", rowCount)
 	}

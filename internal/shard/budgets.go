@@ -50,6 +50,7 @@ type budgets struct {
 	isDiskSpaceCritical bool
 	// spareDiskBytes is wal.Stats.SpareBytes.
 	spareDiskBytes uint64
+	deletionCredit deletionCredit
 	// pinningShards keep the shared log over its budget.
 	pinningShards []kv.ShardID
 }
@@ -126,6 +127,7 @@ func (w *Worker) measureUsage() {
 	}
 	b.isDiskSpaceLow, b.spareDiskBytes, b.pinningShards = logStats.LowSpace, logStats.SpareBytes, logStats.PinningGroups
 	b.isDiskSpaceCritical = logStats.CriticalSpace
+	b.deletionCredit = newDeletionCredit(logStats.FreeBytes, int(stats.DeltaBytes.Load()), w.config.WorkerCount)
 }
 
 // isUnderPressure reports whether checkpoints should run as early as they may.

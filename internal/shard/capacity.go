@@ -39,7 +39,9 @@ func (b *budgets) isOutcomeMemoryLow() bool {
 }
 
 // acceptsOnlyDeletes lets an operator free the disk space whose lack refuses other writes.
-func (b *budgets) acceptsOnlyDeletes() bool { return b.isDiskSpaceLow && !b.isDeltaFull() }
+func (b *budgets) acceptsOnlyDeletes() bool {
+	return b.isDiskSpaceLow && !b.isDeltaFull() && !b.deletionCredit.isExhausted()
+}
 
 // hasSpaceForReads reports whether the log may take the read keys and ranges of a cross-shard prepare, which its record holds.
 // The remaining space is for deletes: a transaction without writes gets none, and one that mostly reads only the first half.
@@ -87,5 +89,5 @@ func (b *budgets) getMaxWriteBytes() uint32 {
 // checkMutations returns why a transaction with mutations cannot be accepted, or FAILURE_NONE.
 // hasWrites includes its read marks, which take memory as deletes do.
 func (b *budgets) checkMutations(mutations kv.Mutations, hasWrites bool) wire.Failure {
-	return b.checkCapacity(hasWrites && (!b.acceptsOnlyDeletes() || !mutations.IsDeletion()))
+	return b.checkCapacity(hasWrites && (!b.acceptsOnlyDeletes() || !mutations.IsDeletion() || !b.deletionCredit.tryCharge(len(mutations))))
 }

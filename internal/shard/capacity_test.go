@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -41,4 +42,21 @@ func TestLowDiskSpaceLimitsLoggedReads(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDeletesAtLowSpaceStayWithinAShareOfIt(t *testing.T) {
+	const keyBytes = 4000
+	c := newCluster(t, 1)
+	stats := &c.waitForLeader(c.primary).log.Stats
+	stats.LowSpace, stats.FreeBytes = true, 6*keyBytes
+	c.advance(time.Second)
+	newDeletion := func(fills ...byte) *wire.Prepare {
+		prepare := c.newCrossShardPrepare()
+		for _, fill := range fills {
+			prepare.Mutations = kv.Mutations(prepare.Mutations).Append(kv.Mutation{Kind: kv.Delete, Key: bytes.Repeat([]byte{fill}, keyBytes)})
+		}
+		return prepare
+	}
+	c.requireVote(c.requestVote(newDeletion('a', 'b')), aborted, wire.Failure_FAILURE_LOW_DISK_SPACE)
+	c.requireVote(c.requestVote(newDeletion('c')), prepared, noFailure)
 }

@@ -123,7 +123,7 @@ func (c *checkpointer) getInterval() time.Duration {
 	budgets := c.budgets
 	isPinningLog := slices.Contains(budgets.pinningShards, c.shard)
 	switch {
-	case budgets.isDiskSpaceLow || c.isRequested:
+	case budgets.isDiskSpaceLow || c.isRequested || c.store.NeedsCheckpoint():
 		return timing.CheckpointInterval / 4
 	case c.state.MeasureDiscardedLostBytes() >= maxDivergedBytes/2:
 		// A divergedExport waits for that memory, and its shard lacks a replica meanwhile.

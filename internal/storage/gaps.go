@@ -2,25 +2,31 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
-	"sync/atomic"
+	"sort"
+	"sync"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
-// The deleted keys of a queue stay in the delta and the tables for minutes, and every scan from its head would pass them
-// all. So a scan that has passed many records the gap before its first row, and the next one with that start skips it.
+// Deleted keys stay in the delta until a checkpoint, and in the tables until a merge. So a scan that has passed
+// many between two rows records that gap, and later scans in either direction skip it. See journal/deleted-rows.md.
 const (
 	minGapDeletionCount = 64
-	maxGapCount         = 32
-	// maxGapCheckBytes bounds the commits that a scan decodes to reuse a gap.
+	// maxGapCacheBytes holds about 2,000 gaps with short keys.
+	maxGapCacheBytes = 256 << 10
+	gapOverheadBytes = 64
+	// maxGapCheckBytes bounds the commits that a scan decodes to reuse gaps.
 	maxGapCheckBytes = 4 << 20
+	// A scan can use maxEdgeGapCount gaps at each end of its range.
+	maxEdgeGapCount = 8
 )
 
 // DeletionCountingView is a View whose scans have to pass deleted keys.
 type DeletionCountingView interface {
-	// ScanCountingDeletions is Scan, and adds the deleted keys that it has passed to deletionCount.
-	ScanCountingDeletions(r kv.Range, deletionCount *int, visit func(row kv.Row) bool) error
+	// ScanCountingDeletions is Scan or ScanReverse, and increments deletionCount as it passes each deleted key.
+	ScanCountingDeletions(r kv.Range, direction kv.Direction, deletionCount *int, visit func(row kv.Row) bool) error
 }
 
 // gap is a range in which a scan has found no row.
@@ -31,40 +37,82 @@ type gap struct {
 	prefixEnd location
 }
 
-// gapCache holds gaps with distinct starts, the newest first. It is safe for concurrent use, and may lose an update.
-type gapCache struct{ gaps atomic.Pointer[[]gap] }
+func (g gap) measureBytes() int { return len(g.keys.Start) + len(g.keys.End) + gapOverheadBytes }
 
-func (cache *gapCache) listGaps() []gap {
-	if gaps := cache.gaps.Load(); gaps != nil {
-		return *gaps
-	}
-	return nil
+// gapCache holds disjoint gaps in key order. It is safe for concurrent use.
+type gapCache struct {
+	mutex     sync.Mutex
+	gaps      []gap
+	byteCount int
 }
 
-func (cache *gapCache) addGap(added gap) {
-	gaps := []gap{added}
-	for _, other := range cache.listGaps() {
-		if len(gaps) < maxGapCount && !bytes.Equal(other.keys.Start, added.keys.Start) {
-			gaps = append(gaps, other)
+// findOverlapping returns the gaps that overlap r as gaps[first:end]. It requires mutex.
+func (cache *gapCache) findOverlapping(r kv.Range) (first, end int) {
+	gaps := cache.gaps
+	first = sort.Search(len(gaps), func(index int) bool {
+		return len(gaps[index].keys.End) == 0 || bytes.Compare(gaps[index].keys.End, r.Start) > 0
+	})
+	return first, first + sort.Search(len(gaps)-first, func(index int) bool {
+		return len(r.End) > 0 && bytes.Compare(gaps[first+index].keys.Start, r.End) >= 0
+	})
+}
+
+// listGaps returns the first and the last gaps that overlap r.
+func (cache *gapCache) listGaps(r kv.Range) []gap {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	first, end := cache.findOverlapping(r)
+	if end-first > 2*maxEdgeGapCount {
+		return slices.Concat(cache.gaps[first:first+maxEdgeGapCount], cache.gaps[end-maxEdgeGapCount:end])
+	}
+	return slices.Clone(cache.gaps[first:end])
+}
+
+// addGap replaces the gaps that added overlaps. With isRefresh, it keeps one that has all of added and more.
+func (cache *gapCache) addGap(added gap, isRefresh bool) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	first, end := cache.findOverlapping(added.keys)
+	if isRefresh && end-first == 1 {
+		known := cache.gaps[first].keys
+		if shared, _ := known.Intersect(added.keys); isSameRange(shared, added.keys) && !isSameRange(shared, known) {
+			return
 		}
 	}
-	cache.gaps.Store(&gaps)
+	for _, replaced := range cache.gaps[first:end] {
+		cache.byteCount -= replaced.measureBytes()
+	}
+	cache.gaps, cache.byteCount = slices.Replace(cache.gaps, first, end, added), cache.byteCount+added.measureBytes()
+	for cache.byteCount > maxGapCacheBytes {
+		oldest := slices.MinFunc(cache.gaps, func(left, right gap) int { return cmp.Compare(left.prefixEnd, right.prefixEnd) })
+		index, _ := cache.findOverlapping(oldest.keys)
+		cache.gaps, cache.byteCount = slices.Delete(cache.gaps, index, index+1), cache.byteCount-oldest.measureBytes()
+	}
+}
+
+func isSameRange(left, right kv.Range) bool {
+	return bytes.Equal(left.Start, right.Start) && bytes.Equal(left.End, right.End)
 }
 
 // gapSearch is one scan's use of a gapCache.
 type gapSearch struct {
 	cache     *gapCache
 	prefixEnd location
-	// known is an earlier scan's gap, or nil. uncertain has the encoded commits that only one of the scans may read.
-	known     *gap
+	// known are the gaps of earlier scans, in key order.
+	known []knownGap
+}
+
+// knownGap is a gap with the encoded commits that only one of the two scans may read.
+type knownGap struct {
+	keys      kv.Range
 	uncertain [][]byte
 }
 
-func (s *Store) newGapSearch(start []byte, at kv.Timestamp) gapSearch {
-	search, gaps := gapSearch{cache: s.gaps, prefixEnd: s.delta.findPrefixEnd(at)}, s.gaps.listGaps()
-	if index := slices.IndexFunc(gaps, func(g gap) bool { return bytes.Equal(g.keys.Start, start) }); index >= 0 {
-		if uncertain, ok := s.delta.listDataFrom(min(search.prefixEnd, gaps[index].prefixEnd), maxGapCheckBytes); ok {
-			search.known, search.uncertain = &gaps[index], uncertain
+func (s *Store) newGapSearch(r kv.Range, at kv.Timestamp) gapSearch {
+	search := gapSearch{cache: s.gaps, prefixEnd: s.delta.findPrefixEnd(at)}
+	for _, known := range s.gaps.listGaps(r) {
+		if uncertain, ok := s.delta.listDataFrom(min(search.prefixEnd, known.prefixEnd), maxGapCheckBytes); ok {
+			search.known = append(search.known, knownGap{known.keys, uncertain})
 		}
 	}
 	return search
@@ -97,54 +145,109 @@ func (d *delta) listDataFrom(start location, byteLimit int) (parts [][]byte, ok 
 	return parts, true
 }
 
-// skipGap returns the part of r that may have rows, or false if there is none.
-func (search *gapSearch) skipGap(r kv.Range) (kv.Range, bool) {
-	if search.known == nil {
-		return r, true
-	}
-	empty := search.known.keys
-	for _, data := range search.uncertain {
+// findEmptyPart returns the keys of g in r that a scan in direction reaches before any that an uncertain commit mutates.
+// It returns false if there is none, or if it would decode more than budgetBytes, which it reduces.
+func (g knownGap) findEmptyPart(r kv.Range, direction kv.Direction, budgetBytes *int) (kv.Range, bool) {
+	empty, hasKeys := g.keys.Intersect(r)
+	for _, data := range g.uncertain {
+		if *budgetBytes -= len(data); !hasKeys || *budgetBytes < 0 {
+			return empty, false
+		}
 		for commit := range readCommits(data, 0) {
 			for mutation := range commit.Mutations.All() {
-				if !empty.Contains(mutation.Key) {
-					continue
-				}
-				if bytes.Equal(mutation.Key, empty.Start) {
+				switch {
+				case !empty.Contains(mutation.Key):
+				case direction == kv.Descending:
+					empty.Start = kv.GetSuccessor(mutation.Key)
+				case bytes.Equal(mutation.Key, empty.Start):
 					// As an End, the empty key would mean no bound.
-					return r, true
+					return empty, false
+				default:
+					empty.End = mutation.Key
 				}
-				empty.End = mutation.Key
 			}
 		}
 	}
-	return kv.Range{Start: empty.End, End: r.End}, len(empty.End) > 0
+	return empty, hasKeys && empty.Contains(empty.Start)
 }
 
-// recordGap follows a scan of r whose first row had firstKey, which is nil if it found none.
-func (search *gapSearch) recordGap(r kv.Range, firstKey []byte, deletionCount int) {
-	isEmpty := !r.Contains(r.Start) || firstKey != nil && bytes.Equal(firstKey, r.Start)
-	if isEmpty || search.known == nil && deletionCount < minGapDeletionCount {
-		return
-	}
-	if firstKey != nil {
-		r.End = bytes.Clone(firstKey)
-	}
-	search.cache.addGap(gap{keys: r, prefixEnd: search.prefixEnd})
+// gapRecorder finds the gaps between the rows of one scan.
+type gapRecorder struct {
+	search    *gapSearch
+	direction kv.Direction
+	// keys is the range of the scan, and previousKey that of the last row, if hasRow is set.
+	keys        kv.Range
+	previousKey []byte
+	hasRow      bool
+	// deletionCount and hasSkipped describe the keys since the last row.
+	deletionCount int
+	hasSkipped    bool
 }
 
-// runAcrossGap is Run for an ascending scan of a Store.
-func (scan *Scan) runAcrossGap() (rows []kv.Row, nextKey []byte, err error) {
-	deletionCount := 0
-	if remaining, mayHaveRows := scan.gaps.skipGap(scan.keyRange); mayHaveRows {
-		scan.snapshot.deletionCount = &deletionCount
-		if rows, nextKey, err = scan.snapshot.scanRows(remaining, kv.Ascending, scan.rowLimit, scan.sizeLimit, &scan.nextRowBytes); err != nil {
-			return nil, nil, err
+// finishGap records the keys between the last row and the next one, or the end of the scan without hasNext.
+func (recorder *gapRecorder) finishGap(nextKey []byte, hasNext bool) {
+	lowKey, hasLow, highKey, hasHigh := recorder.previousKey, recorder.hasRow, nextKey, hasNext
+	if recorder.direction == kv.Descending {
+		lowKey, hasLow, highKey, hasHigh = highKey, hasHigh, lowKey, hasLow
+	}
+	isCostly := recorder.deletionCount >= minGapDeletionCount
+	if empty := recorder.keys; (isCostly || recorder.hasSkipped) && (!hasHigh || len(highKey) > 0) {
+		if hasLow {
+			empty.Start = kv.GetSuccessor(lowKey)
+		}
+		if hasHigh {
+			empty.End = bytes.Clone(highKey)
+		}
+		if empty.Contains(empty.Start) {
+			recorder.search.cache.addGap(gap{empty, recorder.search.prefixEnd}, !isCostly)
 		}
 	}
-	firstKey := nextKey
-	if len(rows) > 0 {
-		firstKey = rows[0].Key
+	recorder.previousKey, recorder.hasRow = append(recorder.previousKey[:0], nextKey...), true
+	recorder.deletionCount, recorder.hasSkipped = 0, false
+}
+
+// visitRows is Snapshot.visitRowsInDirection for the only scan of snapshot. It skips the known gaps, and records new ones.
+func (search *gapSearch) visitRows(snapshot *Snapshot, r kv.Range, direction kv.Direction, visit func(row kv.Row) bool) error {
+	recorder, isStopped := &gapRecorder{search: search, direction: direction, keys: r}, false
+	snapshot.deletionCount = &recorder.deletionCount
+	visitRow := func(row kv.Row) bool {
+		recorder.finishGap(row.Key, true)
+		isStopped = !visit(row)
+		return !isStopped
 	}
-	scan.gaps.recordGap(scan.keyRange, firstKey, deletionCount)
-	return rows, nextKey, nil
+	if direction == kv.Descending {
+		slices.Reverse(search.known)
+	}
+	budgetBytes, hasUnread := maxGapCheckBytes, true
+	for index := 0; hasUnread; index++ {
+		// The rows before a gap may suffice, which saves its check.
+		part, hasPart := r, true
+		if hasUnread = index < len(search.known); hasUnread {
+			part, hasPart = getKeysBefore(r, search.known[index].keys, direction)
+		}
+		if hasPart {
+			if err := snapshot.visitRowsInDirection(part, direction, visitRow); err != nil || isStopped {
+				return err
+			}
+			r, hasUnread = getKeysBefore(r, part, !direction)
+		}
+		if hasUnread {
+			if empty, ok := search.known[index].findEmptyPart(r, direction, &budgetBytes); ok {
+				r, hasUnread = getKeysBefore(r, empty, !direction)
+				recorder.hasSkipped = true
+			}
+		}
+	}
+	recorder.finishGap(nil, false)
+	return nil
+}
+
+// getKeysBefore returns the keys of r that a scan in direction reaches before other, and false if there is none.
+func getKeysBefore(r, other kv.Range, direction kv.Direction) (kv.Range, bool) {
+	if direction == kv.Descending {
+		before, hasKeys := r.Intersect(kv.Range{Start: other.End})
+		return before, hasKeys && len(other.End) > 0
+	}
+	before, hasKeys := r.Intersect(kv.Range{End: other.Start})
+	return before, hasKeys && len(other.Start) > 0
 }

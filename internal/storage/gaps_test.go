@@ -36,7 +36,7 @@ func formatQueueKey(index int) string { return fmt.Sprint("q", index) }
 
 func newPaddingDeletes() (deletes []kv.Mutation) {
 	for index := range paddingKeyCount {
-		deletes = append(deletes, newDelete(fmt.Sprint(formatQueueKey(1), "/", index)))
+		deletes = append(deletes, newDelete(fmt.Sprint(formatQueueKey(1), "/", index)), newDelete(fmt.Sprint(formatQueueKey(5), "/", index)))
 	}
 	return deletes
 }
@@ -62,12 +62,18 @@ func (model *queueModel) write(t *rapid.T) {
 
 func (model *queueModel) beginScan(t *rapid.T) {
 	r := kv.Range{
-		Start: []byte(rapid.SampledFrom([]string{"", formatQueueKey(1)}).Draw(t, "start")),
+		Start: []byte(rapid.SampledFrom([]string{"", formatQueueKey(1), formatQueueKey(1) + "/3"}).Draw(t, "start")),
 		End:   []byte(rapid.SampledFrom([]string{"", formatQueueKey(4), formatQueueKey(0)}).Draw(t, "end")),
 	}
 	at := model.drawReadableTimestamp(t)
 	expected, appliedCount := model.history.scan(r, at), len(model.timestamps)
-	scan, _ := model.store.NewScan(r, at, queueKeyCount, nil)
+	rowLimit := rapid.SampledFrom([]int{queueKeyCount, 1}).Draw(t, "rowLimit")
+	scan, _ := model.store.NewScan(r, at, rowLimit, nil)
+	if rapid.Bool().Draw(t, "isReverse") {
+		scan.SetDirection(kv.Descending)
+		slices.Reverse(expected)
+	}
+	expected = expected[:min(len(expected), rowLimit)]
 	model.pendingJobs = append(model.pendingJobs, func(t *rapid.T) {
 		rows, _, err := scan.Run()
 		require.NoError(t, err)
@@ -112,10 +118,10 @@ func TestScansAcrossGapsMatchModel(t *testing.T) {
 	})
 }
 
-// rangeRecorder is a Base whose views record the start of each scan.
+// rangeRecorder is a Base whose views record the range of each scan.
 type rangeRecorder struct {
 	storage.Base
-	starts []string
+	ranges []string
 }
 
 type recordingView struct {
@@ -128,30 +134,62 @@ func (recorder *rangeRecorder) NewView() (storage.View, error) {
 	return recordingView{view, recorder}, err
 }
 
-func (view recordingView) Scan(r kv.Range, visit func(kv.Row) bool) error {
-	return view.ScanCountingDeletions(r, new(int), visit)
-}
-
-func (view recordingView) ScanCountingDeletions(r kv.Range, deletionCount *int, visit func(kv.Row) bool) error {
-	view.recorder.starts = append(view.recorder.starts, string(r.Start))
-	if counting, ok := view.View.(storage.DeletionCountingView); ok {
-		return counting.ScanCountingDeletions(r, deletionCount, visit)
+func (view recordingView) ScanCountingDeletions(r kv.Range, direction kv.Direction, _ *int, visit func(kv.Row) bool) error {
+	view.recorder.ranges = append(view.recorder.ranges, fmt.Sprintf("%s..%s", r.Start, r.End))
+	if direction == kv.Descending {
+		return view.ScanReverse(r, visit)
 	}
-	return view.View.Scan(r, visit)
+	return view.Scan(r, visit)
 }
 
-func TestSecondScanOfQueueStartsAtItsHead(t *testing.T) {
+func openRecordingStore(t *testing.T, newEngine engineFactory) (*storage.Store, *rangeRecorder) {
+	base, err := newEngine(t, false).OpenBase(0)
+	require.NoError(t, err)
+	recorder := &rangeRecorder{Base: base}
+	store, _, err := storage.Open(recorder, storage.Options{})
+	require.NoError(t, err)
+	return store, recorder
+}
+
+// listScannedRanges returns the ranges of the base that a scan of r reads.
+func (recorder *rangeRecorder) listScannedRanges(t *testing.T, store *storage.Store, r kv.Range, direction kv.Direction, at kv.Timestamp) []string {
+	recorder.ranges = nil
+	scan, _ := store.NewScan(r, at, 0, nil)
+	scan.SetDirection(direction)
+	_, _, err := scan.Run()
+	require.NoError(t, err)
+	return recorder.ranges
+}
+
+func TestScansInBothDirectionsSkipRecordedGaps(t *testing.T) {
 	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
-		base, err := newEngine(t, false).OpenBase(0)
-		require.NoError(t, err)
-		recorder := &rangeRecorder{Base: base}
-		store, _, err := storage.Open(recorder, storage.Options{})
-		require.NoError(t, err)
-		store.Apply(newCommit(1, append(newPaddingDeletes(), newPut("q2", ""), newPut("q3", ""))...))
-		scanAll(t, store, 1)
+		store, recorder := openRecordingStore(t, newEngine)
+		store.Apply(newCommit(1, append(newPaddingDeletes(), newPut("q2", ""), newPut("q3", ""), newPut("q6", ""))...))
+		require.Equal(t, []string{".."}, recorder.listScannedRanges(t, store, kv.Range{}, kv.Descending, 1))
+		require.Equal(t, []string{"q6..", "q2..q3\x00"}, recorder.listScannedRanges(t, store, kv.Range{}, kv.Descending, 1))
 		store.Apply(newCommit(2, newDelete("q2")))
-		scanAll(t, store, 2)
-		scanAll(t, store, 2)
-		requireEqual(t, "starts of the scans", recorder.starts, []string{"", "q2", "q3"})
+		require.Equal(t, []string{"q2..q3\x00", "q6.."}, recorder.listScannedRanges(t, store, kv.Range{}, kv.Ascending, 2))
+		require.Equal(t, []string{"q3..q3\x00", "q6.."}, recorder.listScannedRanges(t, store, kv.Range{}, kv.Ascending, 2))
+		require.Empty(t, recorder.listScannedRanges(t, store, kv.PrefixRange([]byte("q1/")), kv.Ascending, 2))
+		require.Equal(t, []string{"q3..q3\x00", "q6.."}, recorder.listScannedRanges(t, store, kv.Range{}, kv.Ascending, 2), "after a scan of a part of a gap")
+	})
+}
+
+func TestGapsOfManyQueuesAreKept(t *testing.T) {
+	const queueCount = 1000
+	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
+		store, recorder := openRecordingStore(t, newEngine)
+		for queue := range queueCount {
+			var deletes []kv.Mutation
+			for index := range paddingKeyCount {
+				deletes = append(deletes, newDelete(fmt.Sprintf("%04d/%d", queue, index)))
+			}
+			store.Apply(newCommit(kv.Timestamp(queue+1), deletes...))
+		}
+		for _, expectedCount := range []int{1, 0} {
+			for queue := range queueCount {
+				require.Len(t, recorder.listScannedRanges(t, store, kv.PrefixRange(fmt.Appendf(nil, "%04d/", queue)), kv.Ascending, queueCount), expectedCount)
+			}
+		}
 	})
 }

@@ -124,18 +124,19 @@ func LimitBytes(byteLimit int) SizeLimit {
 
 // Scan returns the first rows of r, and the key of the next row or nil. A rowLimit of zero and a nil sizeLimit are no limits.
 func (snapshot *Snapshot) Scan(r kv.Range, rowLimit int, sizeLimit SizeLimit) (rows []kv.Row, nextKey []byte, err error) {
-	return snapshot.scanRows(r, kv.Ascending, rowLimit, sizeLimit, new(int))
+	scan := Scan{snapshot: snapshot, keyRange: r, rowLimit: rowLimit, sizeLimit: sizeLimit}
+	return scan.readRows()
 }
 
-// scanRows is Scan in either direction, and sets nextRowBytes to the size of the row of nextKey.
-func (snapshot *Snapshot) scanRows(r kv.Range, direction kv.Direction, rowLimit int, sizeLimit SizeLimit, nextRowBytes *int) (rows []kv.Row, nextKey []byte, err error) {
+func (scan *Scan) readRows() (rows []kv.Row, nextKey []byte, err error) {
+	snapshot, rowLimit, sizeLimit := scan.snapshot, scan.rowLimit, scan.sizeLimit
 	if rowLimit == 0 || rowLimit > maxForegroundRowCount {
 		snapshot.delta.sortInBackground()
 	}
 	var copier rowCopier
-	err = snapshot.visitRowsInDirection(r, direction, func(row kv.Row) bool {
+	err = scan.visitRows(func(row kv.Row) bool {
 		if rowLimit > 0 && len(rows) >= rowLimit || sizeLimit != nil && !sizeLimit(len(row.Key), len(row.Key)+len(row.Value)) {
-			nextKey, *nextRowBytes = bytes.Clone(row.Key), len(row.Key)+len(row.Value)
+			nextKey, scan.nextRowBytes = bytes.Clone(row.Key), len(row.Key)+len(row.Value)
 			return false
 		}
 		if rows == nil {
@@ -151,6 +152,14 @@ func (snapshot *Snapshot) scanRows(r kv.Range, direction kv.Direction, rowLimit 
 		return nil, nil, err
 	}
 	return rows, nextKey, nil
+}
+
+// visitRows visits the rows of the scan until visit returns false. A row is valid only during the call.
+func (scan *Scan) visitRows(visit func(row kv.Row) bool) error {
+	if scan.gaps.cache == nil {
+		return scan.snapshot.visitRowsInDirection(scan.keyRange, scan.direction, visit)
+	}
+	return scan.gaps.visitRows(scan.snapshot, scan.keyRange, scan.direction, visit)
 }
 
 // visitRows merges the base and the delta within r until visit returns false. A
@@ -174,12 +183,12 @@ func (snapshot *Snapshot) visitRowsInDirection(r kv.Range, direction kv.Directio
 	}
 	proceed := true
 	scanBase := snapshot.view.Scan
-	if direction == kv.Descending {
-		scanBase = snapshot.view.ScanReverse
-	} else if counting, ok := snapshot.view.View.(DeletionCountingView); ok && snapshot.deletionCount != nil {
+	if counting, ok := snapshot.view.View.(DeletionCountingView); ok && snapshot.deletionCount != nil {
 		scanBase = func(r kv.Range, visit func(kv.Row) bool) error {
-			return counting.ScanCountingDeletions(r, snapshot.deletionCount, visit)
+			return counting.ScanCountingDeletions(r, direction, snapshot.deletionCount, visit)
 		}
+	} else if direction == kv.Descending {
+		scanBase = snapshot.view.ScanReverse
 	}
 	err := scanBase(r, func(row kv.Row) bool {
 		for proceed && hasChange && direction.Compare(change.Key, row.Key) < 0 {
@@ -223,7 +232,7 @@ func (s *Store) NewScan(r kv.Range, at kv.Timestamp, rowLimit int, sizeLimit Siz
 		return nil, false
 	}
 	scan := newScan(snapshot, r, rowLimit, sizeLimit)
-	scan.gaps = s.newGapSearch(r.Start, at)
+	scan.gaps = s.newGapSearch(r, at)
 	return scan, true
 }
 
@@ -243,10 +252,7 @@ func (scan *Scan) SetDirection(direction kv.Direction) { scan.direction = direct
 // Run reads the rows. It blocks.
 func (scan *Scan) Run() (rows []kv.Row, nextKey []byte, err error) {
 	defer scan.snapshot.Close()
-	if scan.gaps.cache != nil && scan.direction == kv.Ascending {
-		return scan.runAcrossGap()
-	}
-	return scan.snapshot.scanRows(scan.keyRange, scan.direction, scan.rowLimit, scan.sizeLimit, &scan.nextRowBytes)
+	return scan.readRows()
 }
 
 // GetNextRowBytes returns the size of the row at which Run has stopped, and which it had to read for its key, or zero.

@@ -1,6 +1,6 @@
 # A bulk delete below `min_free_disk` fills the disk
 
-**Open.** **Found by** an independent tester (a model), on the clients.
+**Found by** an independent tester (a model), on the clients.
 
 **Symptom.** A node with 2 million rows and keys of 86 bytes was just below a `min_free_disk` of 128 MiB. `delete --prefix` filled its disk in 10 s. Checkpoints then waited for space, and deletes were refused until space was added. The default of 1 GiB showed the same with keys of 400 bytes.
 
@@ -21,8 +21,15 @@
 
 The last one only spends the key lists once. With the lists already dropped and 110 MiB free, it still filled the disk with 100,000 keys of 1,000 bytes on two shards.
 It also makes replicas and the standby need a full copy instead of a row diff, just when space is short.
-A fix probably needs the refusal and a merge of only the deleted part of a partition.
 
-**Workaround.** Add disk space before the deletion.
+**Fix.** The deletion now takes no net space, so it depends on no reserve that can be spent.
 
-**Test.** Scenario `bulk-delete-fills-disk`, an expected failure.
+- A [range without rows is dropped](../deleted-rows.md) from its runs without writing a table. That frees the deletions' own runs at the next checkpoint.
+- Key lists keep the size that they had when space became low, or an eighth of the free space. They are not discarded, so row diffs keep working.
+- Leaders accept deletes only while the node's deltas are below a quarter of the free space, and charge each one at once.
+- The merges of all shards reserve their output from one half of the free space.
+
+**Limit.** Scattered deletions are freed only by a merge. If the rest of their partition does not fit, deletes are refused once the space is used up, and the disk does not fill.
+A follower or standby that alone is short of space is bounded by its own rules, not by the leader's.
+
+**Tests.** Scenario `bulk-delete-fills-disk`, `TestLowSpaceDeletionTakesNoSpace` and `TestDeletesAtLowSpaceStayWithinAShareOfIt`.

@@ -21,6 +21,6 @@ A prepare that reads only job rows, with up to 1 KiB of keys, is now accepted.
 
 **Cost.** Those commits get `THROTTLED`. Reads and read-only transactions log nothing, and are unaffected.
 
-**Limit.** Deletes, and the small records of single-shard checks and of refusals, still take log space until the next checkpoints, at whatever rate clients send them. A bulk delete can thus [still fill the disk](bulk-delete-fills-disk.md).
+**Limit.** Deletes, and the small records of single-shard checks and of refusals, still take log space until the next checkpoints, at whatever rate clients send them. [A later fix](bulk-delete-fills-disk.md) bounds the deletes.
 
 **Tests.** Scenario `condition-only-commits-fill-disk`. `shard`: `TestLowDiskSpaceLimitsLoggedReads`. Two mutants.

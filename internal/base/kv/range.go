@@ -14,6 +14,17 @@ func (r Range) Contains(key []byte) bool {
 	return bytes.Compare(key, r.Start) >= 0 && (len(r.End) == 0 || bytes.Compare(key, r.End) < 0)
 }
 
+// Intersect returns the keys of both ranges, and false if there is none.
+func (r Range) Intersect(other Range) (Range, bool) {
+	if bytes.Compare(other.Start, r.Start) > 0 {
+		r.Start = other.Start
+	}
+	if len(other.End) > 0 && (len(r.End) == 0 || bytes.Compare(other.End, r.End) < 0) {
+		r.End = other.End
+	}
+	return r, r.Contains(r.Start)
+}
+
 // GetSuccessor returns the lowest key above key, in new memory.
 func GetSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
 

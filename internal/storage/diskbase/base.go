@@ -28,6 +28,8 @@ type base struct {
 
 	// servesNoReads makes new tables bypass the page cache.
 	servesNoReads atomic.Bool
+	// needsCheckpoint is set while Engine.Purge waits for one.
+	needsCheckpoint atomic.Bool
 
 	// closing tells long jobs to release useMutex.
 	closing atomic.Bool
@@ -145,6 +147,9 @@ func (b *base) Close() (err error) {
 	}
 	b.isClosed = true
 	b.compactor.client.unregister()
+	if timer := b.compactor.surveys.timer; timer != nil {
+		timer.Stop()
+	}
 	for _, open := range b.listViews() {
 		err = errors.Join(err, open.release())
 	}
@@ -178,9 +183,4 @@ func (b *base) refreshLevels() {
 // getTableBytes returns the disk space of the rows, with those that only views and pins need.
 func (b *base) getTableBytes() int64 {
 	return b.tree.GetDiskBytes() + b.levels.Load().getMetrics().diskBytes
-}
-
-func (b *base) getKeyListBudget() int64 {
-	options := &b.engine.options
-	return max(b.engine.getShare(options.DiffBudgetBytes), b.getTableBytes()*options.DiffBudgetPercent/100)
 }

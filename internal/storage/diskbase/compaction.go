@@ -3,7 +3,6 @@ package diskbase
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"sync/atomic"
 	"time"
@@ -27,8 +26,13 @@ type compactor struct {
 	// runStep returns false if nothing more is due.
 	runStep                func() bool
 	isRunning, isRequested atomic.Bool
-	// nextReclaimTime delays the merges for low disk space after one has filled the disk. Only runStep uses it.
+	// nextReclaimTime delays the merges that reserve space after one has filled the disk. Only runStep uses it and surveys.
 	nextReclaimTime time.Time
+	surveys         surveySchedule
+	// purge is nil unless Engine.Purge is running.
+	purge atomic.Pointer[tiers.Purge]
+	// lacksSpace is set if the last reservation of space was refused.
+	lacksSpace atomic.Bool
 }
 
 func newCompactor(scheduler *compactionScheduler, runStep func() bool) *compactor {
@@ -73,9 +77,12 @@ func (b *base) runInBackground(description string, job func() error) bool {
 
 func (b *base) runCompactionStep() (hasRun bool) {
 	hasSucceeded := b.runInBackground("compact", func() (err error) {
-		maxOutputBytes, isSpaceLow := b.getReclaimBudget()
+		b.maybeStartSurvey()
+		defer b.scheduleSurvey()
+		space := spaceReservation{base: b}
+		defer space.release()
 		hasRun, err = b.tree.Compact(tiers.CompactionOptions{
-			IsSpaceLow: isSpaceLow, MaxOutputBytes: maxOutputBytes,
+			IsSpaceLow: b.engine.isSpaceLow(), ReserveSpace: space.reserve, Purge: b.compactor.getPendingPurge(),
 			HasOlderRows: b.state.Load().hasLevels(), Poll: b.newPoll(),
 			Apply: func(edit *tiers.Edit) error { return b.commitEdit(edit, func(*state) error { return nil }) },
 		})
@@ -92,21 +99,6 @@ func (b *base) runCompactionStep() (hasRun bool) {
 		return err
 	})
 	return hasSucceeded && hasRun
-}
-
-// getReclaimBudget returns how much a merge may write to free the space of deleted rows, or false if none is needed now.
-func (b *base) getReclaimBudget() (maxOutputBytes int64, isNeeded bool) {
-	options := &b.engine.options
-	if options.IsSpaceLow == nil || !options.IsSpaceLow() || time.Now().Before(b.compactor.nextReclaimTime) {
-		return 0, false
-	}
-	usage, err := options.FS.GetDiskUsage(b.directory)
-	if err != nil {
-		// A merge that fills the disk is abandoned.
-		return math.MaxInt64, true
-	}
-	// The log, checkpoints and other merges need the rest.
-	return int64(usage.AvailBytes / 2), true
 }
 
 // isTableWriteRefused reports whether a full disk has ended a step before it changed the base.
@@ -157,7 +149,7 @@ func (b *base) getCompactionDebt() (debtBytes int64, isUrgent bool) {
 	if b.state.Load().FormatVersion == levelsFormatVersion {
 		return source.debtBytes, source.isBehind
 	}
-	return tree.DebtBytes + min(source.diskBytes, maxMigrationDebtBytes), tree.IsBehind
+	return tree.DebtBytes + reclaimDebtFactor*b.tree.GetReclaimedInputBytes() + min(source.diskBytes, maxMigrationDebtBytes), tree.IsBehind
 }
 
 // getCompactionUrgency is 1 or more if compactions must not yield the disk to the log.

@@ -29,6 +29,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -85,6 +86,8 @@ type Options struct {
 	WaitToCopy func(byteCount int)
 	// IsSpaceLow, if not nil, is called from any goroutine. While it returns true, a commit starts the merges that deletions allow.
 	IsSpaceLow func() bool
+	// DeletionSettleTime is how long after its last large batch a deletion counts as finished. The default is 75 s.
+	DeletionSettleTime time.Duration
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }
@@ -105,6 +108,9 @@ type Engine struct {
 	levelsReadCount atomic.Uint64
 	// temporaryCount numbers the files of uncommitted batches.
 	temporaryCount atomic.Uint64
+	// reservedBytes is the sum of all values of spaceReservation.
+	reservedBytes atomic.Int64
+	purgeMutex    sync.Mutex
 
 	mutex sync.Mutex
 	// bases is by directory, and has a nil entry for a shard that is being opened or destroyed.
@@ -121,6 +127,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	options.CompactionConcurrency = cmp.Or(options.CompactionConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
 	options.MinCompactionRate = cmp.Or(options.MinCompactionRate, defaultMinCompactionRate)
 	options.PageCacheBytes = cmp.Or(options.PageCacheBytes, math.MaxInt64)
+	options.DeletionSettleTime = cmp.Or(options.DeletionSettleTime, defaultDeletionSettleTime)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.WaitToWrite == nil {
 		options.WaitToWrite = func(int) {}
@@ -144,7 +151,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		options:   options,
 		environment: tiers.Environment{
 			Reader: diskread.NewReader(descriptorCount), Cache: table.NewCache(options.CacheBytes),
-			Logger: options.Logger, SizeDivisor: options.SizeDivisor, UsesSeveralCores: options.UsesSeveralCores,
+			Logger: options.Logger, Gate: options.Gate, SizeDivisor: options.SizeDivisor, UsesSeveralCores: options.UsesSeveralCores,
 		},
 		levelsCache: levelsCache{capacityBytes: options.CacheBytes, maxOpenTableCount: descriptorCount},
 		scheduler:   newCompactionScheduler(options.CompactionConcurrency),

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -47,8 +48,20 @@ func (g historyGenerator) drawKeys(maxCount int) (keys [][]byte) {
 	return slices.CompactFunc(keys, bytes.Equal)
 }
 
+// drawRangeDeletion deletes consecutive keys.
+func (g historyGenerator) drawRangeDeletion() (changes []storage.Change) {
+	start := g.IntN(g.keyCount)
+	for index := range 1 + g.IntN(min(g.keyCount-start, g.keyCount/4)) {
+		changes = append(changes, storage.Change{Kind: kv.Delete, Key: g.formatKey(start + index)})
+	}
+	return changes
+}
+
 func (g historyGenerator) drawChanges() (changes []storage.Change) {
 	deletionPercent := []int{0, 10, 10, 100}[g.IntN(4)]
+	if g.IntN(15) == 0 {
+		return g.drawRangeDeletion()
+	}
 	for _, key := range g.drawKeys([]int{3, 30, 30, 500}[g.IntN(4)]) {
 		change := storage.Change{Kind: kv.Put, Key: key, Value: []byte{}}
 		switch draw := g.IntN(200); {
@@ -135,6 +148,7 @@ func compareLayouts(t *testing.T, seed int) {
 	_, inLevels := openTestBase(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
 	disk := &crashableDisk{MemFS: vfs.NewCrashableMem()}
 	options := Options{FS: disk, Gate: version.NewGate(version.V1), SizeDivisor: 1 << (9 + seed/2%3*3), MaxOpenTableCount: 16, UsesSeveralCores: seed%6 == 0}
+	options.DeletionSettleTime = 10 * time.Millisecond
 	engine := openTestEngine(t, options)
 	defer func() { require.NoError(t, engine.Close()) }()
 	tested, err := engine.OpenBase(0)

@@ -135,8 +135,8 @@ func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 	return v.scanRows(r, kv.Ascending, nil, visit)
 }
 
-func (v *view) ScanCountingDeletions(r kv.Range, deletionCount *int, visit func(row kv.Row) bool) error {
-	return v.scanRows(r, kv.Ascending, deletionCount, visit)
+func (v *view) ScanCountingDeletions(r kv.Range, direction kv.Direction, deletionCount *int, visit func(row kv.Row) bool) error {
+	return v.scanRows(r, direction, deletionCount, visit)
 }
 
 func (v *view) ScanReverse(r kv.Range, visit func(row kv.Row) bool) error {
@@ -148,7 +148,7 @@ func (v *view) scanRows(r kv.Range, direction kv.Direction, deletionCount *int, 
 	return v.withRows(func() (err error) {
 		tables := v.tables.AcquireMerged()
 		defer tables.Release()
-		s := scanner{changes: tables.NewIterator(r, direction), direction: direction, poll: v.base.newPoll(), visit: visit}
+		s := scanner{changes: tables.NewIterator(r, direction), direction: direction, poll: v.base.newPoll(), visit: visit, deletionCount: deletionCount}
 		s.change = s.changes.Next()
 		if v.levels != nil {
 			if !v.isInLevels(r.Start) {
@@ -160,9 +160,6 @@ func (v *view) scanRows(r kv.Range, direction kv.Direction, deletionCount *int, 
 		}
 		for err == nil && !s.isStopped && s.change != nil {
 			s.visitChange(nil)
-		}
-		if deletionCount != nil {
-			*deletionCount += s.deletionCount
 		}
 		if needsCompaction := s.changes.Close(); needsCompaction {
 			v.base.compactor.requestStep()
@@ -179,10 +176,11 @@ type scanner struct {
 	visit     func(row kv.Row) bool
 
 	// change is the first that has not been visited, or nil.
-	change        *storage.Change
-	isStopped     bool
-	pollErr       error
-	deletionCount int
+	change    *storage.Change
+	isStopped bool
+	pollErr   error
+	// deletionCount may be nil.
+	deletionCount *int
 }
 
 // canContinue precedes each row.
@@ -194,8 +192,8 @@ func (s *scanner) canContinue() bool {
 // visitChange applies the pending change to the previous value of its key. The copies of ApplyTo's result would take a fifth of a scan's time.
 func (s *scanner) visitChange(previous []byte) {
 	change := s.change
-	if change.Kind == kv.Delete {
-		s.deletionCount++
+	if change.Kind == kv.Delete && s.deletionCount != nil {
+		*s.deletionCount++
 	}
 	s.isStopped = !s.canContinue() || change.Kind != kv.Delete && !s.visit(kv.Row{Key: change.Key, Value: change.ComputeValue(previous), Version: change.Version})
 	if !s.isStopped {

@@ -24,6 +24,7 @@ type Edit struct {
 	applyTo func(draft *layout) error
 	// keepsContent is set for a merge.
 	keepsContent bool
+	hints        hintCollector
 }
 
 // Discard deletes the tables of an Edit that has not been applied.
@@ -49,7 +50,7 @@ type Builder struct {
 // NewBuilder returns a Builder. The caller must call Abort, even after it has finished.
 func (tree *Tree) NewBuilder(category vfs.DiskWriteCategory) *Builder {
 	return &Builder{
-		edit: Edit{tree: tree}, category: category, usesSeveralCores: tree.environment.UsesSeveralCores,
+		edit: Edit{tree: tree, hints: tree.newHintCollector()}, category: category, usesSeveralCores: tree.environment.UsesSeveralCores,
 		targetBytes: tree.getTargetPartitionBytes(tree.GetStats()), maxSmallBytes: tree.environment.ScaleSize(largeBatchBytes),
 	}
 }
@@ -73,6 +74,7 @@ func (builder *Builder) Add(change *storage.Change) (err error) {
 	if builder.info.EntryCount++; change.Kind == kv.Delete {
 		builder.info.DeletionCount++
 	}
+	builder.edit.hints.addChange(change)
 	builder.info.HasNoAdds = builder.info.HasNoAdds && change.Kind != kv.Add
 	return builder.writer.Add(change)
 }

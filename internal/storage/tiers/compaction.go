@@ -1,18 +1,21 @@
 package tiers
 
 import (
-	"slices"
-
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
+
+// Any full merge frees deleted rows if at least one in minDeletionDivisor of its entries is a deletion.
+const minDeletionDivisor = 32
 
 // mergePlan describes a tier merge or a full merge.
 type mergePlan struct {
 	// inputs is ascending. Those of a full merge are adjacent.
 	inputs []mergeInput
 	isFull bool
+	// freesDeletedRows marks a full merge whose inputs count towards TableInfo.DeletedBytes.
+	freesDeletedRows bool
 	// sequence is that of the output. In each partition it is below that of every newer run.
 	sequence uint64
 	// partitionBytes is the size of all runs of the inputs' partitions.
@@ -34,13 +37,7 @@ func (plan *mergePlan) addInput(p *partition, start, end int) {
 // removeInputs returns the sequence number of the outputs. Batches may have added runs and split partitions since the plan was made.
 func (plan *mergePlan) removeInputs(draft *layout) (uint64, error) {
 	for _, input := range plan.inputs {
-		start, end := draft.findPartitions(input.Range)
-		for index := start; index < end; index++ {
-			p := &draft.partitions[index]
-			p.runs = slices.DeleteFunc(p.runs, func(r run) bool {
-				return slices.ContainsFunc(input.runs[input.start:input.end], func(merged run) bool { return merged.file == r.file })
-			})
-		}
+		draft.removeRuns(input.Range, input.runs[input.start:input.end], plan.freesDeletedRows)
 	}
 	if !plan.isFull {
 		return plan.sequence, nil
@@ -54,9 +51,12 @@ func (plan *mergePlan) removeInputs(draft *layout) (uint64, error) {
 type CompactionOptions struct {
 	// HasOlderRows is set while Builder.FinishOldest may still add rows, which deletions and Adds then apply to.
 	HasOlderRows bool
-	// IsSpaceLow puts the merges first that free the space of deleted rows, if their output is at most MaxOutputBytes.
-	IsSpaceLow     bool
-	MaxOutputBytes int64
+	// IsSpaceLow frees the space of deleted rows first and at almost any cost, and subjects all merges to ReserveSpace.
+	IsSpaceLow bool
+	// ReserveSpace reports whether a merge may write outputBytes. That merge then starts.
+	ReserveSpace func(outputBytes int64) bool
+	// Purge may be nil. It makes no progress while HasOlderRows is set.
+	Purge *Purge
 	// Poll is called for each key. An error ends the compaction.
 	Poll func() error
 	// Apply must pass its argument to Tree.Apply.
@@ -65,23 +65,76 @@ type CompactionOptions struct {
 
 // Compact runs the most urgent merge. It returns false if none is due.
 func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
+	// The hints precede the Version, which therefore has their deletions.
+	hints := tree.hints.takeHints()
 	tree.mutex.Lock()
 	version, hasImageWriter := tree.current.Acquire(), tree.hasImageWriter
 	tree.mutex.Unlock()
-	defer version.Release()
-	var plan mergePlan
-	if options.IsSpaceLow {
+	defer func() { version.Release() }()
+	if hasImageWriter {
+		return false, nil
+	}
+	mayReclaim := !options.HasOlderRows
+	if mayReclaim && len(hints) > 0 {
+		edit, err := version.planDrop(hints, options.Poll)
+		if err == nil && edit != nil {
+			err = options.Apply(edit)
+		}
+		if err != nil {
+			return true, err
+		}
+		if edit != nil {
+			// The step goes on, or a stream of hints could keep all merges waiting.
+			version.Release()
+			version = tree.AcquireVersion()
+		}
+	}
+	// The two kinds of merges take turns, so that neither waits for a long series of the other.
+	due := version.planMerge()
+	if mayReclaim && (len(due.inputs) == 0 || !version.stats.IsBehind && (options.IsSpaceLow || !tree.hasJustReclaimed)) {
 		var err error
-		if plan, err = version.planReclaimingMerge(options.MaxOutputBytes, options.Poll); err != nil {
+		if tree.hasJustReclaimed, err = version.reclaimSpace(&options); tree.hasJustReclaimed || err != nil {
 			return true, err
 		}
 	}
-	if len(plan.inputs) == 0 {
-		plan = version.planMerge()
-	}
-	if len(plan.inputs) == 0 || hasImageWriter {
+	if tree.hasJustReclaimed = false; len(due.inputs) == 0 || options.IsSpaceLow && !version.stats.IsBehind && !options.ReserveSpace(due.inputBytes) {
 		return false, nil
 	}
+	return true, version.runMerge(&due, &options)
+}
+
+// reclaimSpace runs the next merge of the Purge or of the survey. It returns false if neither has one that fits on the disk.
+func (version *Version) reclaimSpace(options *CompactionOptions) (hasRun bool, err error) {
+	var plan mergePlan
+	tree, purge := version.tree, options.Purge
+	if purge != nil {
+		var outputBytes int64
+		if plan, outputBytes, err = purge.planMerge(version, options.Poll); err != nil {
+			return false, err
+		}
+		if len(plan.inputs) == 0 || !options.ReserveSpace(outputBytes) {
+			purge = nil
+		}
+	}
+	if purge == nil {
+		running := &tree.survey
+		if options.IsSpaceLow {
+			*running, running = survey{}, &survey{policy: lowSpacePolicy}
+		}
+		if plan, err = running.planMerge(version, options); err != nil || len(plan.inputs) == 0 {
+			return false, err
+		}
+	}
+	tree.reclaimedInputBytes.Store(plan.inputBytes)
+	defer tree.reclaimedInputBytes.Store(0)
+	if err = version.runMerge(&plan, options); err == nil && purge != nil {
+		purge.finishMerge(&plan)
+	}
+	return true, err
+}
+
+func (version *Version) runMerge(plan *mergePlan, options *CompactionOptions) error {
+	tree := version.tree
 	builder := tree.NewBuilder(CompactionWrites)
 	defer builder.Abort()
 	// One core merges about 100 MB/s, which a hot shard can exceed.
@@ -99,15 +152,16 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 	}
 	for _, input := range plan.inputs {
 		if err := running.addInput(input); err != nil {
-			return true, err
+			return err
 		}
 	}
+	plan.freesDeletedRows = plan.freesDeletedRows || plan.isFull && running.deletionCount*minDeletionDivisor > running.changes.entryCount
 	edit, err := builder.finish(plan.removeInputs)
 	if err != nil {
-		return true, err
+		return err
 	}
 	edit.keepsContent = true
-	return true, options.Apply(edit)
+	return options.Apply(edit)
 }
 
 // merge is the execution of a mergePlan.
@@ -118,6 +172,8 @@ type merge struct {
 	changes   merger
 	older     resolver
 	hotRanges hotRangeDetector
+	// deletionCount counts the deleted keys of the inputs.
+	deletionCount int
 }
 
 func (m *merge) addInput(input mergeInput) error {
@@ -145,6 +201,9 @@ func (m *merge) addChange(change *storage.Change) error {
 		err = m.builder.finishTable()
 	}
 	if err == nil && change.Kind != kv.Put {
+		if change.Kind == kv.Delete {
+			m.deletionCount++
+		}
 		*change, isNeeded, err = m.older.resolve(*change)
 	}
 	if err != nil || !isNeeded {

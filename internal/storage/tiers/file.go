@@ -16,12 +16,17 @@ type file struct {
 	*table.Table
 	TableInfo
 	referenceCount atomic.Int32
+	// deletedBytes is the current value of TableInfo.DeletedBytes.
+	deletedBytes atomic.Int64
 }
 
 func (tree *Tree) openFile(info TableInfo) *file {
 	environment := tree.environment
 	tree.diskBytes.Add(info.FileBytes)
-	return &file{TableInfo: info, Table: table.Open(environment.Reader, environment.Cache, environment.FS, tree.getPath(info.Number), info.FileBytes)}
+	opened := &file{TableInfo: info, Table: table.Open(environment.Reader, environment.Cache, environment.FS, tree.getPath(info.Number), info.FileBytes)}
+	opened.deletedBytes.Store(info.DeletedBytes)
+	tree.openFiles.Store(opened, nil)
+	return opened
 }
 
 func (tree *Tree) releaseFiles(files []*file) {
@@ -34,6 +39,7 @@ func (tree *Tree) releaseFiles(files []*file) {
 			tree.deleteTable(f.Number)
 		}
 		tree.diskBytes.Add(-f.FileBytes)
+		tree.openFiles.Delete(f)
 	}
 }
 

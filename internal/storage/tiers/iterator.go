@@ -21,19 +21,30 @@ type Iterator struct {
 	partition *partition
 	readRuns  []run
 
-	needsCompaction bool
+	// deletionCount and rowCount describe the changes that partition has yielded.
+	deletionCount, rowCount int64
+	hints                   hintCollector
+	needsCompaction         bool
 }
 
 // NewIterator returns an Iterator of keys, which the caller must close before it releases version.
 func (version *Version) NewIterator(keys kv.Range, direction kv.Direction) *Iterator {
-	return &Iterator{version: version, unread: keys, direction: direction, isLast: !keys.Contains(keys.Start)}
+	return &Iterator{version: version, unread: keys, direction: direction, isLast: !keys.Contains(keys.Start), hints: version.tree.newHintCollector()}
 }
 
 // Next returns the next change, which is valid until the following call. It returns nil at the end or after an error.
 func (it *Iterator) Next() *storage.Change {
 	for {
-		if change := it.merger.next(); change != nil || it.isLast || it.merger.err != nil {
+		if change := it.merger.next(); change != nil {
+			if it.hints.addChange(change); change.Kind == kv.Delete {
+				it.deletionCount++
+			} else {
+				it.rowCount++
+			}
 			return change
+		}
+		if it.isLast || it.merger.err != nil {
+			return nil
 		}
 		it.openNextPartition()
 	}
@@ -75,14 +86,24 @@ func (it *Iterator) Err() error { return it.merger.err }
 
 // Close releases the memory of the Iterator, and reports whether scans have made a merge worthwhile.
 func (it *Iterator) Close() (needsCompaction bool) {
-	it.finishPartition()
+	if it.finishPartition(); len(it.hints.keys) > 0 {
+		it.version.tree.hints.addHints(&it.hints)
+		return true
+	}
 	return it.needsCompaction
 }
 
 func (it *Iterator) finishPartition() {
-	if it.merger.close(); len(it.readRuns) > 1 && it.merger.entryCount <= maxShortScanEntryCount {
+	it.merger.close()
+	isShort, isMostlyDeleted := len(it.readRuns) > 1 && it.merger.entryCount <= maxShortScanEntryCount, it.deletionCount > it.rowCount
+	if isShort {
 		it.partition.recordSeeks(it.readRuns)
+	}
+	if isMostlyDeleted {
+		it.partition.passedDeletionCount.Add(it.deletionCount)
+	}
+	if isShort || isMostlyDeleted {
 		it.needsCompaction = it.needsCompaction || it.version.countCostlyRuns(it.partition) > 0
 	}
-	it.readRuns = nil
+	it.readRuns, it.deletionCount, it.rowCount = nil, 0, 0
 }

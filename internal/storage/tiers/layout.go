@@ -17,10 +17,17 @@ type partition struct {
 	runs []run
 	// seekCount counts the seeks of short scans in upper runs since the last full merge. Versions share it.
 	seekCount *atomic.Int64
+	// passedDeletionCount counts the deletions of the scans that have found more of them than rows, in the same way.
+	passedDeletionCount *atomic.Int64
 }
 
 func newPartition(keys kv.Range) partition {
-	return partition{Range: keys, seekCount: new(atomic.Int64)}
+	return partition{Range: keys, seekCount: new(atomic.Int64), passedDeletionCount: new(atomic.Int64)}
+}
+
+// findRun returns the index of the run of f, or -1.
+func (p *partition) findRun(f *file) int {
+	return slices.IndexFunc(p.runs, func(r run) bool { return r.file == f })
 }
 
 func (p *partition) getUpperRuns() []run { return p.runs[:max(len(p.runs)-1, 0)] }
@@ -49,7 +56,7 @@ func insertTable(partitions []partition, f *file) error {
 	defer meter.close()
 	for index := range partitions {
 		p := &partitions[index]
-		if slices.ContainsFunc(p.runs, func(r run) bool { return r.file == f }) {
+		if p.findRun(f) >= 0 {
 			continue
 		}
 		inserted, err := meter.measureRun(p.Range)
@@ -112,6 +119,22 @@ func (l *layout) repartition(start, end int, ranges ...kv.Range) error {
 	}
 	l.partitions = slices.Replace(l.partitions, start, end, created...)
 	return nil
+}
+
+// removeRuns removes the tables of removed from the partitions of keys, whose bounds must be those of partitions.
+func (l *layout) removeRuns(keys kv.Range, removed []run, isForDeletions bool) {
+	start, end := l.findPartitions(keys)
+	for index := start; index < end; index++ {
+		p := &l.partitions[index]
+		for _, r := range removed {
+			if runIndex := p.findRun(r.file); runIndex >= 0 {
+				if isForDeletions {
+					r.deletedBytes.Add(p.runs[runIndex].byteCount)
+				}
+				p.runs = slices.Delete(p.runs, runIndex, runIndex+1)
+			}
+		}
+	}
 }
 
 // split makes key the start of a partition.

@@ -2,9 +2,9 @@ package tiers
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	deployment "github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // Manifest is the stored form of a Version. The zero value has no rows.
@@ -24,6 +24,8 @@ type TableInfo struct {
 	BlockBytes    int64  `json:"block_bytes"`
 	EntryCount    int64  `json:"entries"`
 	DeletionCount int64  `json:"deletions,omitempty"`
+	// DeletedBytes is the size of the runs that partitions have dropped because of deletions. It is stored from deployment version 6.
+	DeletedBytes int64 `json:"deleted_bytes,omitempty"`
 	// HasNoAdds is a hint for lookups.
 	HasNoAdds bool `json:"no_adds,omitempty"`
 }
@@ -39,7 +41,11 @@ type PartitionInfo struct {
 func (version *Version) GetManifest() Manifest {
 	manifest := Manifest{Sequence: version.sequence}
 	for _, f := range version.files {
-		manifest.Tables = append(manifest.Tables, f.TableInfo)
+		info := f.TableInfo
+		if version.tree.environment.Gate.Allows(deployment.V6) {
+			info.DeletedBytes = f.deletedBytes.Load()
+		}
+		manifest.Tables = append(manifest.Tables, info)
 	}
 	for _, p := range version.partitions {
 		info := PartitionInfo{Start: p.Start}
@@ -63,7 +69,7 @@ func (tree *Tree) decodeManifest(manifest Manifest, files map[uint64]*file) (lay
 	}
 	decoded := layout{sequence: manifest.Sequence}
 	for index, info := range manifest.Partitions {
-		p := partition{Range: kv.Range{Start: info.Start}, seekCount: new(atomic.Int64)}
+		p := newPartition(kv.Range{Start: info.Start})
 		if index+1 < len(manifest.Partitions) {
 			p.End = manifest.Partitions[index+1].Start
 		}

@@ -21,13 +21,15 @@ type run struct {
 	byteCount int64
 	// seekCount counts the seeks of short scans. Versions share it.
 	seekCount *atomic.Int64
-	// liveBytes is the result of measureLiveBytes with this run as the newest, or zero. Versions share it.
-	liveBytes *atomic.Int64
+	// deletionSample is that of the partition with this run as the newest, or nil. Versions share it.
+	deletionSample *atomic.Pointer[deletionSample]
 }
 
 func newRun(f *file, byteCount int64) run {
-	return run{f, byteCount, new(atomic.Int64), new(atomic.Int64)}
+	return run{f, byteCount, new(atomic.Int64), new(atomic.Pointer[deletionSample])}
 }
+
+func (r run) mayHaveDeletions() bool { return r.DeletionCount > 0 }
 
 func sumBytes(runs []run) (total int64) {
 	for _, r := range runs {

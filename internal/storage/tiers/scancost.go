@@ -1,11 +1,15 @@
 package tiers
 
+import "slices"
+
 // A short scan across hash tags seeks in every run. Once the seeks in some runs have cost as much as
 // merging them does, they are merged, which at most doubles the cost of either choice. See journal/short-scans.md.
 const (
 	// A merge rewrites this many bytes in the CPU time of one seek, in the page cache and on the disk.
 	bytesPerCachedSeek = 400
 	bytesPerDiskSeek   = 4000
+	// bytesPerPassedDeletion does so for a deletion and the row that it hides.
+	bytesPerPassedDeletion = 32
 	// mergeOverheadBytes stands for the syncs and the manifest of a merge.
 	mergeOverheadBytes = 2 << 20
 	// maxShortScanEntryCount is where decoding starts to cost more than the seeks.
@@ -26,7 +30,9 @@ func (version *Version) countCostlyRuns(p *partition) (runCount int) {
 	if version.tree.environment.Reader.UsesQueue() {
 		bytesPerSeek = bytesPerDiskSeek
 	}
-	if len(p.runs) > 1 && p.seekCount.Load()*bytesPerSeek > sumBytes(p.runs)+mergeOverheadBytes {
+	fullMergeBytes := sumBytes(p.runs) + mergeOverheadBytes
+	if len(p.runs) > 1 && p.seekCount.Load()*bytesPerSeek > fullMergeBytes ||
+		p.passedDeletionCount.Load()*bytesPerPassedDeletion > fullMergeBytes && slices.ContainsFunc(p.runs, run.mayHaveDeletions) {
 		return len(p.runs)
 	}
 	var byteCount, seekCount, maxSeekCount int64

@@ -9,7 +9,7 @@
 //   - A partition's runs are descending by the sequence number of their tables, and a key's
 //     entry in an earlier run is newer than its entry in a later one.
 //   - A table's entries outside the partitions that list it are dead. So partitions may be
-//     split at any time, but joined only by a full merge of all of them.
+//     split at any time, but joined only by a full merge of all of them, or if they have no runs.
 //   - A table's file exists while any Version lists it.
 //
 // The package does not decide what is durable: its caller stores each Manifest.
@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	deployment "github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskread"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
@@ -41,6 +42,7 @@ type Environment struct {
 	Reader *diskread.Reader
 	Cache  *table.Cache
 	Logger *slog.Logger
+	Gate   *deployment.Gate
 	// SizeDivisor divides every size in the policy, so that a small Tree has the shape of one that many times as large. Zero means one.
 	SizeDivisor int64
 	// UsesSeveralCores writes each table twice as fast. It is off because a node has as many tables in progress
@@ -75,6 +77,17 @@ type Tree struct {
 	isLoaded atomic.Bool
 	// keepsFiles is set once an unreferenced table may still be in a durable Manifest.
 	keepsFiles atomic.Bool
+
+	// openFiles has the *file of every table on disk as a key.
+	openFiles          sync.Map
+	batchDeletionCount atomic.Int64
+	hints              hintQueue
+
+	// survey and hasJustReclaimed belong to Compact.
+	survey           survey
+	hasJustReclaimed bool
+	// reclaimedInputBytes is the input of the running merge, if that frees deleted rows.
+	reclaimedInputBytes atomic.Int64
 
 	mutex          sync.Mutex
 	current        *Version
@@ -144,6 +157,20 @@ func (tree *Tree) GetStats() Stats {
 // GetDiskBytes returns the size of the tables of all versions.
 func (tree *Tree) GetDiskBytes() int64 { return tree.diskBytes.Load() }
 
+// GetReplacedBytes returns the size of the tables that the current Version does not list.
+func (tree *Tree) GetReplacedBytes() int64 {
+	tree.mutex.Lock()
+	defer tree.mutex.Unlock()
+	total := tree.GetDiskBytes()
+	for _, f := range tree.current.files {
+		total -= f.FileBytes
+	}
+	return max(total, 0)
+}
+
+// GetReclaimedInputBytes returns the input of the running merge if Stats.DebtBytes does not include it, and otherwise zero.
+func (tree *Tree) GetReclaimedInputBytes() int64 { return tree.reclaimedInputBytes.Load() }
+
 // Load reads the indexes and filters that lookups would otherwise read when they first need them.
 // It calls poll before each partition, and stops if that fails.
 func (tree *Tree) Load(poll func() error) error {
@@ -171,12 +198,17 @@ func (tree *Tree) Apply(edit *Edit) (Manifest, error) {
 	next := tree.newVersion(draft)
 	if edit.keepsContent {
 		next.contentID = previous.contentID
+	} else {
+		for _, f := range edit.files {
+			tree.batchDeletionCount.Add(f.DeletionCount)
+		}
 	}
 	err := next.adjustFilters()
 	tree.mutex.Lock()
 	tree.current = next
 	tree.mutex.Unlock()
 	previous.Release()
+	tree.hints.addHints(&edit.hints)
 	return next.GetManifest(), err
 }
 

@@ -11,12 +11,27 @@ var gapMutants = []mutant{
 	},
 	{
 		name: "a gap holds for earlier timestamps", test: "TestScansAcrossGapsMatchModel",
-		original:    `min(search.prefixEnd, gaps[index].prefixEnd)`,
-		replacement: `gaps[index].prefixEnd`,
+		original:    `min(search.prefixEnd, known.prefixEnd)`,
+		replacement: `known.prefixEnd`,
 	},
 	{
 		name: "a gap holds for later commits", test: "TestScansAcrossGapsMatchModel",
-		original:    `min(search.prefixEnd, gaps[index].prefixEnd)`,
+		original:    `min(search.prefixEnd, known.prefixEnd)`,
 		replacement: `search.prefixEnd`,
+	},
+	{
+		name: "a reverse scan skips a mutated key of a gap", test: "TestScansAcrossGapsMatchModel",
+		original:    `empty.Start = kv.GetSuccessor(mutation.Key)`,
+		replacement: `empty.Start = mutation.Key`,
+	},
+	{
+		name: "a dropped range includes the row before it", test: "TestLayoutsAreEquivalent",
+		original:    `deleted.Start = kv.GetSuccessor(previous)`,
+		replacement: `deleted.Start = previous`,
+	},
+	{
+		name: "a range is dropped above unmigrated rows", test: "TestLayoutsAreEquivalent",
+		original:    `mayReclaim := !options.HasOlderRows`,
+		replacement: `mayReclaim := true`,
 	},
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
+// defaultFreeBytes lets a node accept deletes when a test sets LowSpace.
+const defaultFreeBytes = 1 << 30
+
 // Log implements wal.Log in memory. An invalid batch, which would fail a
 // wal.FileLog, panics in Append.
 type Log struct {
@@ -30,7 +33,7 @@ var _ wal.Log = (*Log)(nil)
 func New() *Log { return newLog(wal.NewTable()) }
 
 func newLog(table *wal.Table) *Log {
-	return &Log{table: table, queue: wal.NewQueue(table), entries: map[kv.ShardID][]wal.Entry{}}
+	return &Log{Stats: wal.Stats{FreeBytes: defaultFreeBytes}, table: table, queue: wal.NewQueue(table), entries: map[kv.ShardID][]wal.Entry{}}
 }
 
 // Append implements wal.Log. done runs inside Sync or SyncFirst.

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A node is below min_free_disk, and the operator deletes a prefix whose keys exceed the free space.
 # The deletion must not fill the disk with its log and checkpoints. With CONTROL=1, the prefix has a twentieth of the rows.
-# expected-failure: the deletion has filled the disk
 source "$(dirname "$0")/../lib/common.sh"
 clean_up_extra() { umount --lazy "$cluster" 2>/dev/null; }
 get_free_mebibytes() { df -m --output=avail "$cluster" | tail -n 1 | tr -d ' '; }
