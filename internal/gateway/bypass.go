@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -30,11 +33,27 @@ type ReadBypass struct {
 	// view is nil while the bypass is closed.
 	view   atomic.Pointer[bypassView]
 	lastID atomic.Uint64
-	// slots is indexed by request ID. Whoever removes a read owns it.
-	slots [bypassSlotCount]atomic.Pointer[bypassedRead]
+	// slots is indexed by request ID.
+	slots [bypassSlotCount]bypassSlot
 	// completedCount has the successes that the overloadLimiter has not counted yet.
 	completedCount atomic.Int64
 }
+
+// bypassSlot holds one read at a time.
+type bypassSlot struct {
+	// state is freeSlot, claimedSlot or the request ID of the read in flight. Whoever has claimed the slot owns read.
+	state atomic.Uint64
+	// origin is the arrival time of the read in flight, with its shard in place of the lowest bits.
+	origin atomic.Uint64
+	// read is reused after a success, which is its worker's last use of it. After any other end, a worker may still have it.
+	read *bypassedRead
+}
+
+// These values of bypassSlot.state are not used as request IDs.
+const (
+	freeSlot = iota
+	claimedSlot
+)
 
 // bypassView is what a ReadBypass knows of a primary site.
 type bypassView struct {
@@ -53,20 +72,38 @@ func (v *bypassView) raiseEpoch(epoch kv.Epoch) {
 	}
 }
 
-// bypassedRead has all the memory of one read.
+// bypassedRead has the memory of one read until its result arrives.
 type bypassedRead struct {
 	read        wire.Read
+	keys        [1][]byte
 	view        *bypassView
-	sink        Sink
+	sink        ReadSink
 	caller      *Caller
 	arrivalTime time.Duration
+	// These are from the client's request.
+	id, requestedTimeline uint64
+}
 
+// ReadSink receives the response to a read that PlanRead has accepted.
+type ReadSink interface {
+	// Sink gets the response if the gateway has taken over the read.
+	Sink
+	// ReplyWithValue runs on a worker's loop. It must not block, or retain any part of response but the bytes of the value.
+	ReplyWithValue(response *pb.Response)
+}
+
+// ReplyWithValue implements ReadSink with a copy of response.
+func (function SinkFunc) ReplyWithValue(response *pb.Response) { function(response.CloneVT()) }
+
+// bypassResponse is the memory of the argument of ReplyWithValue.
+type bypassResponse struct {
 	response pb.Response
 	get      pb.GetResponse
-	// point is as requested, until the result arrives.
-	point   pb.ReadPoint
-	binding pb.LeaderBinding
+	point    pb.ReadPoint
+	binding  pb.LeaderBinding
 }
+
+var bypassResponsePool = sync.Pool{New: func() any { return new(bypassResponse) }}
 
 func newDirectGet(id uint64, keys [][]byte, point *pb.ReadPoint, readsPendingWrites bool) *pb.Request {
 	return &pb.Request{Id: id, Get: &pb.GetRequest{
@@ -74,35 +111,58 @@ func newDirectGet(id uint64, keys [][]byte, point *pb.ReadPoint, readsPendingWri
 	}}
 }
 
-// isBypassable reports whether request is a valid direct read of one key, and sets no other field.
-func isBypassable(request *pb.Request) bool {
+// isBypassable reports whether request, whose encoding has encodedBytes, is a valid direct read of one key and sets no other field.
+func isBypassable(request *pb.Request, encodedBytes int) bool {
 	get := request.Get
 	if !get.GetDirect() || !get.BindToLeader || len(get.Keys) != 1 || planning.CheckKey(get.Keys[0]) != nil {
 		return false
 	}
-	return get.ReadPoint.SizeVT() == (&pb.ReadPoint{Timeline: get.ReadPoint.GetTimeline()}).SizeVT() &&
-		request.SizeVT() == newDirectGet(request.Id, get.Keys, get.ReadPoint, get.ReadPendingWrites).SizeVT()
+	// Every further field would lengthen the encoding. These all have a tag of one byte.
+	const flagBytes, timelineBytes = 2, 9
+	getBytes, idBytes := 1+protowire.SizeBytes(len(get.Keys[0]))+2*flagBytes, 0
+	if get.ReadPendingWrites {
+		getBytes += flagBytes
+	}
+	if get.ReadPoint != nil {
+		getBytes += 1 + protowire.SizeBytes(0)
+	}
+	if get.ReadPoint.GetTimeline() != 0 {
+		getBytes += timelineBytes
+	}
+	if request.Id != 0 {
+		idBytes = 1 + protowire.SizeVarint(request.Id)
+	}
+	return encodedBytes == idBytes+1+protowire.SizeBytes(getBytes)
 }
 
-// PlanRead returns nil if request needs a call. Otherwise the caller must pass the result to StartReads, and sink runs on any goroutine.
-func (b *ReadBypass) PlanRead(request *pb.Request, sink Sink, caller *Caller, arrivalTime time.Duration) *wire.Read {
-	view, get := b.view.Load(), request.Get
-	if view == nil || !isBypassable(request) || get.ReadPoint.GetTimeline() != 0 && get.ReadPoint.Timeline != view.clientTimeline {
+// PlanRead returns nil if request needs a call. Otherwise the caller must pass the result to StartReads.
+// Of options, it uses ArrivalTime, Caller and EncodedBytes. It retains only the bytes of the request's key.
+func (b *ReadBypass) PlanRead(request *pb.Request, sink ReadSink, options *CallOptions) *wire.Read {
+	view, get, arrivalTime := b.view.Load(), request.Get, options.ArrivalTime
+	if view == nil || get == nil || !isBypassable(request, options.measureRequest(request)) || get.ReadPoint.GetTimeline() != 0 && get.ReadPoint.Timeline != view.clientTimeline {
 		return nil
 	}
 	shard := kv.ShardOfKey(get.Keys[0], len(view.topology.ShardLeaders))
-	if view.topology.ShardLeaders[shard] != uint32(b.node) || b.getUnsentPercent(caller) >= 100 || int64(arrivalTime) >= view.leaseExpiry.Load() {
+	if view.topology.ShardLeaders[shard] != uint32(b.node) || b.getUnsentPercent(options.Caller) >= 100 || int64(arrivalTime) >= view.leaseExpiry.Load() {
 		return nil
 	}
-	added := &bypassedRead{view: view, sink: sink, caller: caller, arrivalTime: arrivalTime, read: wire.Read{
-		Shard: uint32(shard), RequestId: b.lastID.Add(1), Timeline: view.timeline, Timestamp: uint64(kv.Epoch(view.epoch.Load()).Timestamp()),
-		Keys: get.Keys, ReadPendingWrites: get.ReadPendingWrites, ByteLimit: maxBypassValueBytes, StrictByteLimit: true,
-	}}
-	added.response.Id, added.point.Timeline = request.Id, get.ReadPoint.GetTimeline()
-	if !b.slots[added.read.RequestId%bypassSlotCount].CompareAndSwap(nil, added) {
+	requestID := b.lastID.Add(1)
+	slot := &b.slots[requestID%bypassSlotCount]
+	if requestID <= claimedSlot || !slot.state.CompareAndSwap(freeSlot, claimedSlot) {
 		return nil
 	}
-	return &added.read
+	if slot.read == nil {
+		slot.read = new(bypassedRead)
+	}
+	r := slot.read
+	r.keys[0], r.view, r.sink, r.caller, r.arrivalTime = get.Keys[0], view, sink, options.Caller, arrivalTime
+	r.id, r.requestedTimeline = request.Id, get.ReadPoint.GetTimeline()
+	read := &r.read
+	read.Shard, read.RequestId, read.Timeline, read.Timestamp = uint32(shard), requestID, view.timeline, uint64(kv.Epoch(view.epoch.Load()).Timestamp())
+	read.Keys, read.ReadPendingWrites, read.ByteLimit, read.StrictByteLimit = r.keys[:], get.ReadPendingWrites, maxBypassValueBytes, true
+	slot.origin.Store(uint64(arrivalTime)&^(kv.MaxShardCount-1) | uint64(shard))
+	slot.state.Store(requestID)
+	return read
 }
 
 // StartReads sends reads to the workers, and does not retain the slice. Any goroutine may call it.
@@ -118,35 +178,57 @@ func (b *ReadBypass) StartReads(reads []*wire.Read) {
 }
 
 // FinishRead runs on a worker's loop. It returns false if result must be sent to the gateway.
+// Otherwise it has retained nothing of result, and the worker must not use the request any more.
 func (b *ReadBypass) FinishRead(result *wire.ReadResult, now time.Duration) bool {
 	if len(result.Values) != 1 {
 		return false
 	}
-	r := b.removeRead(result.RequestId)
-	if r == nil {
+	slot := b.claimSlot(result.RequestId)
+	if slot == nil {
 		return false
 	}
+	r := slot.read
 	b.completedCount.Add(1)
 	b.stats.ReadCount.Add(1)
 	b.stats.ReadLatency.Record(now-r.arrivalTime, 1)
 	r.sendResponse(result)
+	r.keys[0], r.sink = nil, nil
+	slot.state.Store(freeSlot)
 	return true
 }
 
-// removeRead returns nil unless the read with requestID is in flight.
-func (b *ReadBypass) removeRead(requestID uint64) *bypassedRead {
-	slot := &b.slots[requestID%bypassSlotCount]
-	if r := slot.Load(); r != nil && r.read.RequestId == requestID && slot.CompareAndSwap(r, nil) {
-		return r
+// claimSlot returns nil unless the read with requestID is in flight.
+func (b *ReadBypass) claimSlot(requestID uint64) *bypassSlot {
+	if slot := &b.slots[requestID%bypassSlotCount]; requestID > claimedSlot && slot.state.CompareAndSwap(requestID, claimedSlot) {
+		return slot
 	}
 	return nil
 }
 
-// listReads iterates over the reads in flight, which may be removed meanwhile.
-func (b *ReadBypass) listReads(yield func(*bypassedRead) bool) {
+// removeRead returns nil unless the read with requestID is in flight.
+func (b *ReadBypass) removeRead(requestID uint64) (removed *bypassedRead) {
+	if slot := b.claimSlot(requestID); slot != nil {
+		removed, slot.read = slot.read, nil
+		slot.state.Store(freeSlot)
+	}
+	return removed
+}
+
+// readInFlight describes a bypassed read. If that has ended meanwhile, the fields other than requestID may be those of a later one.
+type readInFlight struct {
+	requestID   uint64
+	shard       kv.ShardID
+	arrivalTime time.Duration
+}
+
+// listReads iterates over the reads in flight.
+func (b *ReadBypass) listReads(yield func(readInFlight) bool) {
 	for index := range b.slots {
-		if r := b.slots[index].Load(); r != nil && !yield(r) {
-			return
+		if requestID := b.slots[index].state.Load(); requestID > claimedSlot {
+			origin := b.slots[index].origin.Load()
+			if !yield(readInFlight{requestID, kv.ShardID(origin % kv.MaxShardCount), time.Duration(origin - origin%kv.MaxShardCount)}) {
+				return
+			}
 		}
 	}
 }
@@ -161,8 +243,10 @@ func (b *ReadBypass) getEpoch() kv.Epoch {
 
 func (r *bypassedRead) sendResponse(result *wire.ReadResult) {
 	r.view.raiseEpoch(kv.Timestamp(result.Timestamp).Epoch())
-	copyBinding(result, &r.binding, &r.get)
-	r.point.Timestamp, r.point.Timeline, r.point.Binding = result.Timestamp, r.view.clientTimeline, &r.binding
-	r.get.Values, r.get.ReadPoint, r.response.Get = result.Values, &r.point, &r.get
-	r.sink.Reply(&r.response)
+	m := bypassResponsePool.Get().(*bypassResponse)
+	copyBinding(result, &m.binding, &m.get)
+	m.point.Timestamp, m.point.Timeline, m.point.Binding = result.Timestamp, r.view.clientTimeline, &m.binding
+	m.get.Values, m.get.ReadPoint, m.response.Id, m.response.Get = result.Values, &m.point, r.id, &m.get
+	r.sink.ReplyWithValue(&m.response)
+	bypassResponsePool.Put(m)
 }

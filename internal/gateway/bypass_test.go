@@ -22,7 +22,7 @@ func newBypassRequest() *pb.Request {
 
 func (h *harness) startBypass() (*reply, *wire.Read) {
 	result, sink := h.newReply()
-	h.gateway.Bypass.StartReads([]*wire.Read{h.gateway.Bypass.PlanRead(newBypassRequest(), sink, nil, h.env.Now())})
+	h.gateway.Bypass.StartReads([]*wire.Read{h.gateway.Bypass.PlanRead(newBypassRequest(), sink, &CallOptions{ArrivalTime: h.env.Now()})})
 	sent := takeMessages[*wire.Read](h, 1)[0]
 	h.env.Flush(h.gateway)
 	return result, sent.Message
@@ -46,7 +46,7 @@ func TestBypassedReadHasTheResponseOfAnOrdinaryOne(t *testing.T) {
 	requireEqual(t, "response", actual.String(), expected.String())
 
 	_, commit := h.newCommit(0)
-	commit.Commit.ReadKeys, commit.Commit.ReadPoint = read.Keys, actual.Get.ReadPoint
+	commit.Commit.ReadKeys, commit.Commit.ReadPoint = [][]byte{findKey(0)}, actual.Get.ReadPoint
 	h.submitWithoutEpoch(commit)
 	takeMessages[*wire.Prepare](h, 1)
 }
@@ -86,12 +86,26 @@ func TestGatewayTakesOverABypassedReadThatDoesNotSucceed(t *testing.T) {
 	}
 }
 
+func TestBypassTakesEveryFormOfADirectRead(t *testing.T) {
+	for _, request := range []*pb.Request{
+		newDirectGet(0, [][]byte{findKey(0)}, nil, false),
+		newDirectGet(1<<40, [][]byte{findKey(0)}, &pb.ReadPoint{}, true),
+		newDirectGet(1, [][]byte{append([]byte("{"+string(findKey(0))+"}"), make([]byte, 200)...)}, &pb.ReadPoint{Timeline: testTimeline}, true),
+	} {
+		if newBypassHarness(t).gateway.Bypass.PlanRead(request, nil, &CallOptions{}) == nil {
+			t.Errorf("the bypass has refused {%v}", request)
+		}
+	}
+}
+
 func TestBypassLeavesOtherRequestsToTheGateway(t *testing.T) {
 	for name, change := range map[string]func(*harness, *pb.Request){
 		"other leader":     func(_ *harness, r *pb.Request) { r.Get.Keys[0] = findKey(1) },
 		"invalid key":      func(_ *harness, r *pb.Request) { r.Get.Keys[0] = nil },
 		"other timeline":   func(_ *harness, r *pb.Request) { r.Get.ReadPoint.Timeline++ },
 		"timestamp":        func(_ *harness, r *pb.Request) { r.Get.ReadPoint.Timestamp = 1 },
+		"standby":          func(_ *harness, r *pb.Request) { r.Get.ReadPoint.Standby = true },
+		"empty binding":    func(_ *harness, r *pb.Request) { r.Get.ReadPoint.Binding = &pb.LeaderBinding{} },
 		"lock":             func(_ *harness, r *pb.Request) { r.Get.LockOwner = 1 },
 		"second operation": func(_ *harness, r *pb.Request) { r.Begin = &pb.BeginRequest{} },
 		"withdrawn node":   func(h *harness, _ *pb.Request) { h.deliver(1, &wire.Liveness{Withdrawn: true}) },
@@ -113,6 +127,6 @@ func TestBypassLeavesOtherRequestsToTheGateway(t *testing.T) {
 	} {
 		h, request := newBypassHarness(t), newBypassRequest()
 		change(h, request)
-		requireEqual(t, "read with "+name, h.gateway.Bypass.PlanRead(request, nil, nil, h.env.Now()), nil)
+		requireEqual(t, "read with "+name, h.gateway.Bypass.PlanRead(request, nil, &CallOptions{ArrivalTime: h.env.Now()}), nil)
 	}
 }

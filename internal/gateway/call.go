@@ -39,6 +39,17 @@ type CallOptions struct {
 	MaxBytesPerSecond, MaxSnapshotCount uint32
 	// Scope is nil unless Caller has key prefixes.
 	Scope WriteScope
+	// EncodedBytes is the size of the request's encoding, or zero if that is unknown.
+	EncodedBytes int
+	// Slots, unless it is nil, lets a commit reuse memory. The sink must then not retain a response with a Commit.
+	Slots *SlotCache
+}
+
+func (options *CallOptions) measureRequest(request *pb.Request) int {
+	if options.EncodedBytes == 0 {
+		return request.SizeVT()
+	}
+	return options.EncodedBytes
 }
 
 // operation is the part of a call that depends on the kind of request.
@@ -54,6 +65,8 @@ type Call struct {
 	sink      Sink
 	response  pb.Response
 	operation operation
+	// slot is the memory of the call if that may be reused, and otherwise nil.
+	slot *commitSlot
 	// rejection is set in place of operation if the request is invalid.
 	rejection *pb.Error
 	// finalError is the response, if the site proves that it is the current primary.
@@ -99,20 +112,28 @@ type Call struct {
 }
 
 // NewCall validates request and splits it by shard. Submit reports a validation
-// error through sink. The caller may reuse request, its Get or Commit message and the
-// Mutation messages. The call aliases all else, which must not be modified afterwards.
+// error through sink. The caller may reuse the memory that a grpccodec.RequestDecoder
+// does. The call aliases all else, which must not be modified afterwards.
 // Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
-	call := &Call{sink: sink, encodedBytes: request.SizeVT(), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
+	var call *Call
+	var slot *commitSlot
+	if request.GetCommit() != nil {
+		slot = g.calls.slots.takeSlot(options.Slots)
+		call = &slot.call
+	} else {
+		call = new(Call)
+	}
+	call.sink, call.encodedBytes, call.arrivalTime, call.ignoresLag = sink, options.measureRequest(request), options.ArrivalTime, options.IgnoresLag
 	call.byteCount = call.encodedBytes + measureLists(request)
 	call.caller, call.reservation.caller, call.maxBytesPerSecond = options.Caller, options.Caller, options.MaxBytesPerSecond
-	call.response.Id, call.keyBuckets = request.GetId(), computeKeyBuckets(request)
+	call.response.Id = request.GetId()
 	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}, options.Scope}
 	switch count := countOperations(request); {
 	case count != 1:
 		call.rejection = newError(pb.Error_INVALID_ARGUMENT, "the request sets %d operation fields, expected 1", count)
 	case request.Commit != nil:
-		call.rejection = planner.planCommit(call, request.Commit)
+		call.rejection = planner.planCommit(slot, request.Commit)
 	case request.Get != nil:
 		call.rejection = planner.planGet(call, request.Get)
 	case request.Scan != nil:

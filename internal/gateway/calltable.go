@@ -17,6 +17,7 @@ type callTable struct {
 	fanOut      fanOutBudget
 	largeWrites largeWriteWindow
 	pacer       writePacer
+	slots       slotPool
 
 	// Every unfinished call is in one of these queues.
 	ordinary, pins, digests timeoutQueue[Call]
@@ -70,6 +71,9 @@ func (t *callTable) finishCall(call *Call, err *pb.Error) {
 		t.largeWrites.release(*call.largeWrite, err == nil, t.env.Now())
 	}
 	t.sendResponse(call, err)
+	if call.slot != nil && err == nil {
+		t.slots.finished = append(t.slots.finished, call.slot)
+	}
 }
 
 // finishRead replies to a successful Get or Scan.

@@ -25,34 +25,36 @@ type coordinator struct {
 	peerVersion       uint64
 	peerVersionExpiry time.Duration
 
-	transactions map[transactionKey]*transaction
+	transactions transactionTable
 	// Every element of transactions is in querying if that is its phase, and otherwise in preparing.
 	preparing, querying timeoutQueue[transaction]
-	// awaitingEpoch has the transactions that entered phaseAwaitingEpoch, in the order of their fetches.
-	awaitingEpoch []*transaction
+	// awaitingEpoch has the unfinished transactions that entered phaseAwaitingEpoch, in the order of their fetches.
+	awaitingEpoch list[transaction]
 	finished      list[transaction]
 }
 
 func newCoordinator(env actor.Env, router *router, stats *Stats) *coordinator {
 	return &coordinator{
 		env: env, router: router, stats: stats,
-		transactions: make(map[transactionKey]*transaction),
-		preparing:    timeoutQueue[transaction]{timeout: timing.PrepareTimeout},
-		querying:     timeoutQueue[transaction]{timeout: timing.QueryTimeout},
+		preparing: timeoutQueue[transaction]{timeout: timing.PrepareTimeout},
+		querying:  timeoutQueue[transaction]{timeout: timing.QueryTimeout},
 	}
 }
 
 // findTransaction returns nil unless the request with key is in progress.
-func (c *coordinator) findTransaction(key transactionKey) *transaction { return c.transactions[key] }
+func (c *coordinator) findTransaction(key transactionKey) *transaction {
+	return c.transactions.find(key)
+}
 
 // startCommit sends prepares, which is parallel to t.participants. Unless
 // lateFetch is zero, those of the late participants wait for that fetch.
 func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateFetch fetchNumber) {
 	t.phase, t.timeline, t.prepareTime = phasePreparing, c.site.GetMode().GetTimeline(), c.env.Now()
 	if lateFetch != 0 {
-		t.phase, t.fetch, c.awaitingEpoch = phaseAwaitingEpoch, lateFetch, append(c.awaitingEpoch, t)
+		t.phase, t.fetch = phaseAwaitingEpoch, lateFetch
+		c.awaitingEpoch.pushBack(&t.epochLink, t)
 	}
-	c.transactions[t.transactionKey] = t
+	c.transactions.add(t)
 	c.preparing.schedule(&t.link, t, c.env.Now())
 	participants, continuation := t.encodeParticipants(), wire.GetLastContinuation(c.site.GetTimelines()).GetId()
 	for index := range prepares {
@@ -71,8 +73,8 @@ func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateF
 
 // sendLatePrepares continues the transactions that wait for a fetch up to served, whose result is epoch.
 func (c *coordinator) sendLatePrepares(served fetchNumber, epoch kv.Epoch) {
-	c.awaitingEpoch = slices.DeleteFunc(c.awaitingEpoch, func(t *transaction) bool {
-		if t.phase == phaseAwaitingEpoch && t.fetch <= served {
+	for c.awaitingEpoch.Len() > 0 && c.awaitingEpoch.peekFront().fetch <= served {
+		if t := c.awaitingEpoch.popFront(); t.phase == phaseAwaitingEpoch {
 			t.phase = phasePreparing
 			for index := range t.participants {
 				if p := &t.participants[index]; p.isLate && p.state == wire.TxnState_TXN_STATE_UNKNOWN {
@@ -82,13 +84,12 @@ func (c *coordinator) sendLatePrepares(served fetchNumber, epoch kv.Epoch) {
 				}
 			}
 		}
-		return t.phase != phaseAwaitingEpoch
-	})
+	}
 }
 
 func (c *coordinator) startResolution(t *transaction, timeline uint64) {
 	t.timeline = timeline
-	c.transactions[t.transactionKey] = t
+	c.transactions.add(t)
 	c.sendQueries(t)
 }
 
@@ -112,7 +113,7 @@ func (c *coordinator) sendQueries(t *transaction) {
 
 func (c *coordinator) receiveInDoubt(inDoubt *wire.InDoubt) {
 	key := transactionKey{inDoubt.TxnID(), kv.Fingerprint(inDoubt.Fingerprint)}
-	if c.transactions[key] != nil || c.isExplainedByBacklog(inDoubt) {
+	if c.findTransaction(key) != nil || c.isExplainedByBacklog(inDoubt) {
 		return
 	}
 	t := &transaction{transactionKey: key}
@@ -136,7 +137,7 @@ func (c *coordinator) isExplainedByBacklog(inDoubt *wire.InDoubt) bool {
 
 // receiveVote returns the transaction that vote belongs to, or nil.
 func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction {
-	t := c.transactions[transactionKey{vote.TxnID(), kv.Fingerprint(vote.Fingerprint)}]
+	t := c.findTransaction(transactionKey{vote.TxnID(), kv.Fingerprint(vote.Fingerprint)})
 	if t == nil || t.timeline != vote.Timeline {
 		return nil
 	}
@@ -283,7 +284,8 @@ func (c *coordinator) finishTransaction(t *transaction, result outcome) {
 	for index := range t.participants {
 		c.stopParticipant(t, &t.participants[index])
 	}
-	delete(c.transactions, t.transactionKey)
+	t.epochLink.unlink()
+	c.transactions.remove(t)
 }
 
 // stopParticipant ends t's wait for the vote of p.
@@ -323,5 +325,4 @@ func (c *coordinator) abandonTransactions(reason string) {
 	for _, queue := range [...]*timeoutQueue[transaction]{&c.preparing, &c.querying} {
 		queue.drain(func(t *transaction) { c.finishTransaction(t, unknown) })
 	}
-	c.awaitingEpoch = nil
 }

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -30,7 +30,7 @@ func (get *getOperation) handleDirectFailure(s *services, call *Call, failure wi
 // resubmitBypassedRead starts an ordinary call for the read with requestID, if that is in the bypass.
 func (g *Gateway) resubmitBypassedRead(requestID uint64) {
 	if r := g.Bypass.removeRead(requestID); r != nil {
-		request := newDirectGet(r.response.Id, r.read.Keys, &r.point, r.read.ReadPendingWrites)
+		request := newDirectGet(r.id, r.read.Keys, &pb.ReadPoint{Timeline: r.requestedTimeline}, r.read.ReadPendingWrites)
 		g.Submit(g.NewCall(request, r.sink, CallOptions{ArrivalTime: r.arrivalTime, Caller: r.caller}))
 	}
 }
@@ -38,8 +38,8 @@ func (g *Gateway) resubmitBypassedRead(requestID uint64) {
 // expireBypassedReads takes over the reads that may never be answered.
 func (g *Gateway) expireBypassedReads() {
 	for r := range g.Bypass.listReads {
-		if g.env.Now()-r.arrivalTime >= timing.RequestRetransmitTimeout || !g.router.isLeader(kv.ShardID(r.read.Shard)) {
-			g.resubmitBypassedRead(r.read.RequestId)
+		if g.env.Now()-r.arrivalTime >= timing.RequestRetransmitTimeout || !g.router.isLeader(r.shard) {
+			g.resubmitBypassedRead(r.requestID)
 		}
 	}
 }

@@ -185,6 +185,7 @@ func (g *Gateway) Flush() {
 		g.publishTopology()
 	}
 	g.publishBypassView()
+	g.calls.slots.releaseFinished()
 	g.stats.InFlightCount.Store(int64(g.calls.overload.callCount))
 	g.stats.InFlightBytes.Store(int64(g.calls.overload.byteCount))
 }

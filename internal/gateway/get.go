@@ -40,6 +40,8 @@ type getOperation struct {
 		partOfKey [1]uint16
 		requests  [1]shardRequest
 		values    [1]*pb.Value
+		keys      [1][]byte
+		point     readPointCopy
 	}
 }
 
@@ -94,7 +96,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	get.addRangeLocks(ranges, shards)
 	if len(shards) == 1 {
 		point := request.ReadPoint
-		get.parts[0].keys = request.Keys
+		get.parts[0].keys = append(get.inline.keys[:0], request.Keys...)
 		get.isBound = request.BindToLeader && point.GetTimestamp() == 0 && !point.GetStandby() && !request.Unlock && len(ranges) == 0
 		get.readsPendingWrites, get.isDirect = request.ReadPendingWrites, get.isBound && request.Direct
 	} else {
@@ -108,10 +110,11 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	}
 	if request.LockOwner != 0 {
 		get.selectLockedKeys(p.isReadOnlyKey)
+		call.keyBuckets.addKeys(request.Keys)
 	}
 	call.requests = get.inline.requests[:]
 	call.allocateRequests(shards)
-	call.operation, call.readPoint, call.priority = get, request.ReadPoint, getReadPriority(request.ReadPoint)
+	call.operation, call.readPoint, call.priority = get, get.inline.point.store(request.ReadPoint), getReadPriority(request.ReadPoint)
 	if request.Unlock {
 		call.priority = recoveryWork
 		return nil

@@ -101,7 +101,7 @@ func (h *harness) answerEpochFetch() {
 // reply holds a call's response, which is nil until the gateway has replied.
 type reply struct{ *pb.Response }
 
-func (h *harness) newReply() (*reply, Sink) {
+func (h *harness) newReply() (*reply, SinkFunc) {
 	result := &reply{}
 	return result, SinkFunc(func(response *pb.Response) {
 		if result.Response != nil {

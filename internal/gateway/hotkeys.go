@@ -1,10 +1,6 @@
 package gateway
 
-import (
-	"github.com/cespare/xxhash/v2"
-
-	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-)
+import "github.com/cespare/xxhash/v2"
 
 const (
 	keyBucketCount = 1 << 14
@@ -20,22 +16,16 @@ type keyBuckets struct {
 	count   uint8
 }
 
-func computeKeyBuckets(request *pb.Request) (buckets keyBuckets) {
-	for _, mutation := range request.GetCommit().GetMutations() {
-		buckets.addKey(mutation.GetKey())
-	}
-	if request.GetGet().GetLockOwner() != 0 {
-		for _, key := range request.Get.Keys {
-			buckets.addKey(key)
-		}
-	}
-	return buckets
+// addHash takes the xxHash of a key. It returns false once the buckets are full.
+func (b *keyBuckets) addHash(hash uint64) bool {
+	b.indexes[b.count] = uint16(hash % keyBucketCount)
+	b.count++
+	return b.count < maxTrackedKeyCount
 }
 
-func (b *keyBuckets) addKey(key []byte) {
-	if b.count < maxTrackedKeyCount {
-		b.indexes[b.count] = uint16(xxhash.Sum64(key) % keyBucketCount)
-		b.count++
+func (b *keyBuckets) addKeys(keys [][]byte) {
+	for index := 0; index < len(keys) && b.addHash(xxhash.Sum64(keys[index])); {
+		index++
 	}
 }
 

@@ -81,9 +81,9 @@ func TestLeaseStartsAtFetchOfGrantedEpoch(t *testing.T) {
 func TestLeaseIsComparedWithArrivalTime(t *testing.T) {
 	h := newLeaseHarness(t)
 	result, sink := h.newReply()
-	requireEqual(t, "the bypass is open", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, nil, h.env.Now()) != nil, true)
+	requireEqual(t, "the bypass is open", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, &CallOptions{ArrivalTime: h.env.Now()}) != nil, true)
 	arrivalTime := h.env.Now() + timing.DefaultLagLimit
-	requireEqual(t, "the bypass is open after the pause", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, nil, arrivalTime) != nil, false)
+	requireEqual(t, "the bypass is open after the pause", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, &CallOptions{ArrivalTime: arrivalTime}) != nil, false)
 	h.gateway.Submit(h.gateway.NewCall(newBypassRequest(), sink, CallOptions{ArrivalTime: arrivalTime}))
 	h.env.Flush(h.gateway)
 	takeMessages[*wire.Read](h, 0)

@@ -30,7 +30,7 @@ func TestCallAtEarlierReadPointIsRefusedAfterMissedFence(t *testing.T) {
 		{Scan: &pb.ScanRequest{Range: &pb.KeyRange{}, ReadPoint: point}}, {Commit: &pb.CommitRequest{ReadPoint: point}},
 	} {
 		_, sink := h.newReply()
-		requireEqual(t, "the bypass is open", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, nil, h.env.Now()) != nil, false)
+		requireEqual(t, "the bypass is open", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, &CallOptions{ArrivalTime: h.env.Now()}) != nil, false)
 		h.requireError(h.submit(request), pb.Error_WRONG_SITE, "has been fenced")
 		takeMessages[*wire.Read](h, 0)
 	}

@@ -13,23 +13,27 @@ type planner struct {
 	scope WriteScope
 }
 
-func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
+func (p planner) planCommit(slot *commitSlot, request *pb.CommitRequest) *pb.Error {
 	plan, err := p.PlanCommit(request)
 	if err != nil {
 		return err
 	}
-	commit := &commitOperation{prepares: plan.Prepares, voteShards: request.VoteShards, readOnlyShards: p.findReadOnlyShards(plan.Prepares)}
+	defer plan.Release()
+	call, commit := &slot.call, &slot.commit
+	commit.prepares, commit.voteShards, commit.readOnlyShards = plan.Prepares, request.VoteShards, p.findReadOnlyShards(plan.Prepares)
+	plan.ListWriteHashes(call.keyBuckets.addHash)
 	if plan.Expansion != nil {
 		commit.expansion = &expansionReader{Expansion: plan.Expansion}
 	}
 	t := &commit.transaction
 	t.id, commit.hasID = kv.DecodeTxnID(request.TransactionId)
-	t.fingerprint, t.elements, t.participants = plan.Fingerprint, plan.Elements, make([]participant, len(plan.Prepares))
+	slot.spareElements = append(slot.spareElements, plan.Elements...)
+	t.fingerprint, t.elements, t.participants = plan.Fingerprint, slot.spareElements, slot.allocateParticipants(len(plan.Prepares))
 	for index := range t.participants {
 		shard := kv.ShardID(plan.Prepares[index].Shard)
 		t.participants[index].shard, t.participants[index].isLate = shard, plan.IsLate(shard)
 	}
-	call.operation, call.readPoint, call.byteCount = commit, request.ReadPoint, call.byteCount+plan.CopyBytes
+	call.operation, call.readPoint, call.byteCount = commit, slot.point.store(request.ReadPoint), call.byteCount+plan.CopyBytes
 	if planning.HasReads(request) {
 		call.priority = continuingWork
 	} else if request.ReadPoint.GetTimestamp() != 0 {

@@ -24,6 +24,9 @@ func (g *Gateway) Prefetch(messages []wire.Message) {
 			votes = append(votes, vote)
 		}
 	}
+	for _, vote := range votes {
+		g.coordinator.transactions.byID.Prefetch(vote.TxnID())
+	}
 	transactions := make([]*transaction, 0, actor.MaxPrefetchedCount)
 	for _, vote := range votes {
 		if t := g.coordinator.findTransaction(transactionKey{vote.TxnID(), kv.Fingerprint(vote.Fingerprint)}); t != nil {
@@ -73,6 +76,7 @@ func (g *Gateway) prefetchCalls(calls []*Call) {
 		if commit, isCommit := call.operation.(*commitOperation); isCommit {
 			prefetch.Slice(commit.transaction.participants)
 			prefetch.Slice(commit.prepares)
+			g.coordinator.transactions.byID.Prefetch(commit.transaction.id)
 		}
 	}
 }

@@ -34,8 +34,12 @@ type transactionKey struct {
 // the same decision.
 type transaction struct {
 	transactionKey
-	phase        transactionPhase
-	link         link[transaction]
+	phase transactionPhase
+	link  link[transaction]
+	// epochLink is in coordinator.awaitingEpoch.
+	epochLink link[transaction]
+	// nextWithID belongs to the transactionTable.
+	nextWithID   *transaction
 	timeline     uint64
 	participants []participant
 	// prepareTime is when this gateway sent the prepares, if it did.

@@ -34,7 +34,7 @@ func TestCommitUsesHighestVote(t *testing.T) {
 	for _, decision := range takeMessages[*wire.Decide](h, 2) {
 		requireEqual(t, "decided timestamp", decision.Message.CommitTimestamp, 9)
 	}
-	requireEqual(t, "remaining entries", len(h.gateway.coordinator.transactions)+h.gateway.calls.overload.callCount, 0)
+	requireEqual(t, "remaining entries", h.gateway.coordinator.transactions.byID.Len()+h.gateway.calls.overload.callCount, 0)
 }
 
 func TestAbortReachesParticipantsThatHaveNotVoted(t *testing.T) {

@@ -22,7 +22,7 @@ func TestLeaseOfWitnessGatesCallsAndAcknowledgmentsUnderLiftedLimit(t *testing.T
 	_, sink := h.newReply()
 	for _, hasLease := range []bool{true, false} {
 		h.advance(timing.WitnessLeaseDuration * 2 / 3)
-		requireEqual(t, "the bypass is open", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, nil, h.env.Now()) != nil, hasLease)
+		requireEqual(t, "the bypass is open", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, &CallOptions{ArrivalTime: h.env.Now()}) != nil, hasLease)
 		requireEqual(t, "Begin succeeds", h.submit(newBegin(nil)).GetBegin() != nil, hasLease)
 		requireEqual(t, "a commit is acknowledged", h.gateway.admission.mayAcknowledge(kv.MaxTimestamp), hasLease)
 	}
@@ -33,7 +33,7 @@ func TestGatewayThatMissedEnrollmentKeepsNoLongLease(t *testing.T) {
 	h := newLeaseHarness(t, withLiftedRecord(0))
 	h.env.Clock += timing.WitnessLeaseDuration + time.Second
 	_, sink := h.newReply()
-	requireEqual(t, "the bypass is open", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, nil, h.env.Now()) != nil, false)
+	requireEqual(t, "the bypass is open", h.gateway.Bypass.PlanRead(newBypassRequest(), sink, &CallOptions{ArrivalTime: h.env.Now()}) != nil, false)
 	h.site = h.site.CloneSuccessor()
 	withLiftedRecord(1)(nil, h.site)
 	result := h.submit(newBegin(nil))

@@ -18,6 +18,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
@@ -36,16 +37,17 @@ const (
 	blockedSendDelay = 10 * time.Millisecond
 )
 
-// sizedResponse is a response with the memory that it is charged.
+// sizedResponse is a response, or else a chunk of packed ones, with the memory that it is charged.
 type sizedResponse struct {
 	response  *pb.Response
+	packed    *packedResponses
 	byteCount int
 }
 
 // detach replaces the response by a copy, unless it is larger than a small request's message. A response is part
 // of its gateway.Call, which retains the request's plan and its whole message, and only the response is charged.
 func (r *sizedResponse) detach() {
-	if r.byteCount <= streamWindowBytes {
+	if r.response != nil && r.byteCount <= streamWindowBytes {
 		r.response = r.response.CloneVT()
 	}
 }
@@ -58,8 +60,9 @@ type batchStream struct {
 	stream   *limitedStream
 	caller   *caller
 	account  *responseAccount
-	// decoder belongs to the receiver.
+	// These belong to the receiver.
 	decoder grpccodec.RequestDecoder
+	slots   gateway.SlotCache
 
 	// unansweredCount counts the requests that were read and whose response is not yet sent.
 	unansweredCount atomic.Int64
@@ -226,7 +229,18 @@ func (b *batchStream) answerDirectly(request *pb.Request) *pb.Response {
 }
 
 func measureResponse(response *pb.Response) sizedResponse {
-	return sizedResponse{response, response.SizeVT() + messageOverheadBytes}
+	return sizedResponse{response: response, byteCount: response.SizeVT() + messageOverheadBytes}
+}
+
+func countResponses(elements []sizedResponse) (count int) {
+	for _, element := range elements {
+		if element.packed != nil {
+			count += element.packed.count
+		} else {
+			count++
+		}
+	}
+	return count
 }
 
 // Reply implements gateway.Sink.
@@ -234,7 +248,11 @@ func (b *batchStream) Reply(response *pb.Response) {
 	if len(b.staged) == 0 {
 		b.frontend.loop.RunAfterFlush(b.publishStaged)
 	}
-	b.staged = append(b.staged, measureResponse(response))
+	if response.Commit != nil && response.Error == nil {
+		b.stageCommit(response)
+	} else {
+		b.staged = append(b.staged, measureResponse(response))
+	}
 }
 
 // publish copies responses to the sender's queue.
@@ -251,11 +269,15 @@ func (b *batchStream) publish(responses []sizedResponse) {
 	}
 	chargedBytes := b.unsentBytes
 	for _, next := range responses {
+		if next.packed != nil && b.tryMergeLocked(next.packed.encoded, next.packed.count) {
+			next.packed.release()
+			continue
+		}
 		if isReadResult(next.response) && (isConnectionFull || !b.hasRoomLocked(next, b.unsentBytes-chargedBytes)) {
 			next = measureResponse(&pb.Response{Id: next.response.Id, Error: errTooManyUnreadBytes})
 		}
 		// The delay of a lock grant would be added to every waiter in the lock's queue.
-		if next.response.Get.GetLockPriority() != 0 {
+		if next.response.GetGet().GetLockPriority() != 0 {
 			wakeup.Notify(b.urgentWakeup)
 		}
 		if b.isSendBlocked {
@@ -302,10 +324,9 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 	var spacer flush.Spacer
 	b.blockedSendTimer = time.AfterFunc(blockedSendDelay, b.detachReady)
 	b.blockedSendTimer.Stop()
-	message := &pb.BatchResponse{
-		TopologyVersion:    b.frontend.gateway.GetTopologyVersion(),
-		AcceptsCompression: !b.stream.conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback(),
-	}
+	message := &outgoingBatch{}
+	message.TopologyVersion = b.frontend.gateway.GetTopologyVersion()
+	message.AcceptsCompression = !b.stream.conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
 	message.AcceptsChecksum = message.AcceptsCompression
 	for !b.isFinishing.Load() || b.unansweredCount.Load() > 0 {
 		select {
@@ -318,7 +339,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 		}
 		b.mutex.Lock()
 		taken, b.ready, b.isSendBlocked = b.ready, taken[:0], false
-		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.sampleTime, len(taken))
+		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.sampleTime, countResponses(taken))
 		b.mutex.Unlock()
 		for remaining := taken; len(remaining) > 0 || b.hasProgress.Load() || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
 			sentCount, err := b.sendMessage(message, remaining, stalled)
@@ -333,25 +354,25 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 }
 
 // sendMessage sends a prefix of responses in message, which it reuses, and returns the prefix's length. It starts stalled.
-func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedResponse, stalled *time.Timer) (int, error) {
+func (b *batchStream) sendMessage(message *outgoingBatch, responses []sizedResponse, stalled *time.Timer) (int, error) {
 	message.Epoch = uint64(b.frontend.gateway.GetEpoch())
 	message.TopologyVersion = b.frontend.gateway.GetTopologyVersion()
 	message.FlushIntervalNanoseconds = uint32(max(b.frontend.runtime.GetFlushIntervals().Write, 1))
 	message.AcceptsFanOut, message.IsReceiving = b.acceptsFanOut(), b.hasProgress.Swap(false)
-	b.termProbes.fillAnswer(message, b.frontend.terms)
-	count, byteCount := 0, 0
+	b.termProbes.fillAnswer(&message.BatchResponse, b.frontend.terms)
+	count, byteCount, responseCount, encodedBytes := 0, 0, 0, 0
 	for ; count < len(responses) && (count == 0 || byteCount+responses[count].byteCount <= targetResponseBytes); count++ {
-		message.Responses = append(message.Responses, responses[count].response)
-		byteCount += responses[count].byteCount
+		addedCount, addedBytes := message.add(responses[count])
+		byteCount, responseCount, encodedBytes = byteCount+responses[count].byteCount, responseCount+addedCount, encodedBytes+addedBytes
 	}
 	clear(responses[:count])
-	b.caller.countResponseBytes(byteCount - count*messageOverheadBytes)
+	b.caller.countResponseBytes(encodedBytes)
 	stalled.Reset(timing.StreamSendTimeout + computeTransferTime(byteCount))
 	b.blockedSendTimer.Reset(blockedSendDelay)
-	err := b.sendAndClear(message, byteCount > count*messageOverheadBytes+socketBufferBytes)
+	err := b.sendAndClear(message, encodedBytes > socketBufferBytes)
 	b.blockedSendTimer.Stop()
 
-	b.unansweredCount.Add(-int64(count))
+	b.unansweredCount.Add(-int64(responseCount))
 	b.mutex.Lock()
 	if !b.isClosed {
 		b.unsentBytes -= byteCount
@@ -363,7 +384,7 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 }
 
 // sendAndClear removes the responses from message before it can block, so that only their encoding takes memory meanwhile.
-func (b *batchStream) sendAndClear(message *pb.BatchResponse, isLarge bool) (err error) {
+func (b *batchStream) sendAndClear(message *outgoingBatch, isLarge bool) (err error) {
 	var encoded []byte
 	var queued *queuedMessage
 	if isLarge {
@@ -371,8 +392,7 @@ func (b *batchStream) sendAndClear(message *pb.BatchResponse, isLarge bool) (err
 	} else {
 		queued, err = b.stream.sendQueue.encodeMessage(message, 0)
 	}
-	clear(message.Responses)
-	switch message.Responses = message.Responses[:0]; {
+	switch message.removeResponses(); {
 	case err != nil:
 		return err
 	case isLarge:

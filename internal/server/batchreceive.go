@@ -184,14 +184,16 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 		return
 	}
 	var sink gateway.Sink = b
+	options.EncodedBytes, options.Slots = len(encoded), &b.slots
 	if reservation != (requestReservation{}) {
 		releasing := &releasingSink{b, reservation}
 		sink, group.reservations = releasing, append(group.reservations, &releasing.reservation)
-	} else if read := b.planBypassRead(request, options); read != nil {
+	} else if read := b.planBypassRead(request, &options); read != nil {
 		group.reads = append(group.reads, read)
 		return
 	}
-	if next := sink; isNewPin(request.PinSnapshot) {
+	if isNewPin(request.PinSnapshot) {
+		next := sink
 		sink = gateway.SinkFunc(func(response *pb.Response) {
 			b.frontend.releaseAbandonedPin(b.stream.ctx, response.PinSnapshot)
 			next.Reply(response)
@@ -202,11 +204,11 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 }
 
 // planBypassRead returns nil if request needs the gateway, which also enforces the limit on a caller's byte rate.
-func (b *batchStream) planBypassRead(request *pb.Request, options gateway.CallOptions) *wire.Read {
+func (b *batchStream) planBypassRead(request *pb.Request, options *gateway.CallOptions) *wire.Read {
 	if options.MaxBytesPerSecond != 0 {
 		return nil
 	}
-	return b.frontend.gateway.Bypass.PlanRead(request, (*bypassSink)(b), options.Caller, options.ArrivalTime)
+	return b.frontend.gateway.Bypass.PlanRead(request, b, options)
 }
 
 // decodeRequest returns a request that is valid until the next call.
@@ -254,14 +256,6 @@ func findRequestID(encoded []byte) uint64 {
 			return field.Varint
 		}
 	}
-}
-
-// bypassSink is a batchStream that takes responses from any goroutine.
-type bypassSink batchStream
-
-// Reply implements gateway.Sink.
-func (s *bypassSink) Reply(response *pb.Response) {
-	(*batchStream)(s).publish([]sizedResponse{measureResponse(response)})
 }
 
 // releasingSink ends a reservation with the response to its request.

@@ -114,7 +114,8 @@ func (f *frontend) shutDown(ctx context.Context) error {
 
 func (f *frontend) newCall(request *pb.Request, sink gateway.Sink, options gateway.CallOptions) *gateway.Call {
 	if f.commitHolder != nil && request.Commit != nil {
-		sink = gateway.SinkFunc(f.commitHolder.FilterResponses(sink.Reply))
+		// The holder retains responses.
+		sink, options.Slots = gateway.SinkFunc(f.commitHolder.FilterResponses(sink.Reply)), nil
 	}
 	return f.gateway.NewCall(request, sink, options)
 }
@@ -217,7 +218,9 @@ func (f *frontend) chargeResponse(ctx context.Context, response *pb.Response) *p
 }
 
 // isReadResult reports whether response may be replaced by an error. Only reads are large, and a client can repeat them safely.
-func isReadResult(response *pb.Response) bool { return response.Get != nil || response.Scan != nil }
+func isReadResult(response *pb.Response) bool {
+	return response.GetGet() != nil || response.GetScan() != nil
+}
 
 // getResponseAccount takes the context of a gRPC call or an HTTP request.
 func (f *frontend) getResponseAccount(ctx context.Context) *responseAccount {

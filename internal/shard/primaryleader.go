@@ -108,7 +108,7 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 	case *wire.Query:
 		l.receiveQuery(from, request)
 	case *wire.Read:
-		l.reads.newRead(from, request, l).serveAsLeader(l.confirmations.requestRound(request))
+		l.receiveRead(from, request)
 	case *wire.ReadNotice:
 		l.confirmations.receiveReadNotice(request)
 	case *wire.Lock:

@@ -38,6 +38,8 @@ type read struct {
 	// isSlow means that the read has been added to slowReads.
 	isSlow         bool
 	hasMetLargeRow bool
+	// isConsumed is the result of responder.sendReadResult. request is invalid once it is set.
+	isConsumed bool
 	// relayedLock is the request for the locks of a relayed read (C8), or nil.
 	relayedLock *wire.Lock
 
@@ -66,8 +68,22 @@ func (result *readResult) appendValue(row kv.Row, found bool) {
 }
 
 func (s *readServer) newRead(from kv.NodeID, request *wire.Read, l *primaryLeader) *read {
-	result := &readResult{ReadResult: wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId}}
-	return &read{server: s, leader: l, at: kv.Timestamp(request.Timestamp), from: from, request: request, result: result}
+	rd := s.responder.spareRead
+	if s.responder.spareRead = nil; rd == nil {
+		rd = &read{result: new(readResult)}
+	}
+	rd.server, rd.leader, rd.at, rd.from, rd.request = s, l, kv.Timestamp(request.Timestamp), from, request
+	rd.result.Shard, rd.result.RequestId = request.Shard, request.RequestId
+	return rd
+}
+
+// receiveRead keeps the memory of a read that has not waited and whose result has been consumed, since nothing refers to that.
+func (l *primaryLeader) receiveRead(from kv.NodeID, request *wire.Read) {
+	rd := l.reads.newRead(from, request, l)
+	if rd.serveAsLeader(l.confirmations.requestRound(request)); rd.isConsumed && !rd.isSlow {
+		*rd, *rd.result = read{result: rd.result}, readResult{}
+		l.reads.responder.spareRead = rd
+	}
 }
 
 // serveAsLeader serves a strictly serializable read. It raises maxTimestamp so that
@@ -237,5 +253,5 @@ func (rd *read) send() {
 	} else {
 		rd.server.slowReads.remove(rd)
 	}
-	rd.server.responder.sendReadResult(rd.from, &rd.result.ReadResult)
+	rd.isConsumed = rd.server.responder.sendReadResult(rd.from, &rd.result.ReadResult)
 }

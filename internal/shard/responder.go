@@ -15,12 +15,17 @@ type responder struct {
 	pins *pinTable
 	// deliverLocally is Config.DeliverReadResult.
 	deliverLocally func(result *wire.ReadResult, now time.Duration) bool
+	// spareRead, unless it is nil, is the memory for the worker's next read.
+	spareRead *read
 }
 
-func (r *responder) sendReadResult(to kv.NodeID, result *wire.ReadResult) {
-	if r.deliverLocally == nil || to != r.self || !r.deliverLocally(result, r.env.Now()) {
+// sendReadResult returns true if result has been consumed, so that nothing else refers to it.
+func (r *responder) sendReadResult(to kv.NodeID, result *wire.ReadResult) bool {
+	isConsumed := r.deliverLocally != nil && to == r.self && r.deliverLocally(result, r.env.Now())
+	if !isConsumed {
 		r.env.Send(to, result)
 	}
+	return isConsumed
 }
 
 // reject answers a request without acting on it. Other messages are dropped.

@@ -51,6 +51,7 @@ type Config struct {
 	// DeliverRelay sends the copy of a relayed read to a client (C8). It must not block.
 	DeliverRelay func(*wire.Relay)
 	// DeliverReadResult, which may be nil, returns true if it has consumed a result for the local gateway.
+	// It then keeps no reference to the result, and may reuse the memory of the request.
 	DeliverReadResult func(result *wire.ReadResult, now time.Duration) bool
 	// Appender, which may be nil, is shared by the node's workers.
 	Appender *multiraft.Appender

@@ -11,11 +11,19 @@ import (
 
 func FuzzRequestDecoderAgreesWithGeneratedCode(f *testing.F) {
 	put, add := &pb.Mutation{Kind: pb.Mutation_PUT, Key: []byte("k"), Value: []byte("v")}, &pb.Mutation{Kind: pb.Mutation_ADD, Minimum: new(int64(1))}
+	point := &pb.ReadPoint{Timestamp: 1 << 50, Timeline: 6, Pinned: true, Binding: &pb.LeaderBinding{Shard: 7, LeaderToken: 8}}
 	var previous []byte
 	for _, request := range []*pb.Request{
 		{Id: 1, Commit: &pb.CommitRequest{Mutations: slices.Repeat([]*pb.Mutation{add, put}, reusedMutationCount), Priority: 2}},
 		{Commit: &pb.CommitRequest{Mutations: []*pb.Mutation{put, {}}, ReadPoint: &pb.ReadPoint{Timestamp: 3}}},
 		{Get: &pb.GetRequest{Keys: [][]byte{put.Key}, LockOwner: 4}},
+		{Id: 1 << 40, Get: &pb.GetRequest{Keys: [][]byte{put.Key, nil}, ReadPoint: point, BindToLeader: true, ReadPendingWrites: true, Direct: true}},
+		{Commit: &pb.CommitRequest{
+			TransactionId: make([]byte, 16), ReadPoint: point, ReadKeys: [][]byte{put.Key, nil}, Repeatable: true,
+			Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: put.Key}, {Version: 1}},
+			Mutations:  []*pb.Mutation{{Value: make([]byte, 200)}, {Amount: -1 << 40}},
+		}},
+		{Get: &pb.GetRequest{ReadPoint: point}, Commit: &pb.CommitRequest{ReadPoint: &pb.ReadPoint{Timestamp: 9}}},
 		{Get: &pb.GetRequest{}, Commit: &pb.CommitRequest{}},
 		{Scan: &pb.ScanRequest{Limit: 5}},
 	} {

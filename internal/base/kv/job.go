@@ -1,7 +1,5 @@
 package kv
 
-import "bytes"
-
 // JobKeyPrefix starts the only system keys that a client may write: the progress of
 // a command such as restore, which it commits together with the rows.
 const JobKeyPrefix = SystemKeyPrefix + "job/"
@@ -14,9 +12,9 @@ const FirstReleaseJobKeyPrefix = "\x00plimsoll/"
 const maxJobValueBytes = 5 * MaxKeyBytes
 
 // IsJobKey reports whether key starts with JobKeyPrefix.
-func IsJobKey(key []byte) bool { return bytes.HasPrefix(key, []byte(JobKeyPrefix)) }
+func IsJobKey(key []byte) bool { return hasPrefix(key, JobKeyPrefix) }
 
 // IsJobKeyOfAnyRelease reports whether key starts with JobKeyPrefix or FirstReleaseJobKeyPrefix.
 func IsJobKeyOfAnyRelease(key []byte) bool {
-	return IsJobKey(key) || bytes.HasPrefix(key, []byte(FirstReleaseJobKeyPrefix))
+	return IsJobKey(key) || hasPrefix(key, FirstReleaseJobKeyPrefix)
 }

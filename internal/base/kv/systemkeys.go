@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 )
@@ -65,7 +64,12 @@ var systemRanges = [...]systemRange{
 var unlistedRange = systemRange{prefix: SystemKeyPrefix}
 
 // IsSystemKey reports whether key is in the reserved range.
-func IsSystemKey(key []byte) bool { return bytes.HasPrefix(key, []byte(SystemKeyPrefix)) }
+func IsSystemKey(key []byte) bool { return hasPrefix(key, SystemKeyPrefix) }
+
+// hasPrefix compiles to a few comparisons if prefix is a constant, where bytes.HasPrefix makes a call.
+func hasPrefix(key []byte, prefix string) bool {
+	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
+}
 
 // HasTrait reports whether key, which may be a client key, has trait.
 func HasTrait(key []byte, trait KeyTraits) bool {
@@ -77,7 +81,7 @@ func HasTrait(key []byte, trait KeyTraits) bool {
 
 func findSystemRange(key []byte) *systemRange {
 	for index := range systemRanges {
-		if candidate := &systemRanges[index]; len(key) >= len(candidate.prefix) && string(key[:len(candidate.prefix)]) == candidate.prefix {
+		if candidate := &systemRanges[index]; hasPrefix(key, candidate.prefix) {
 			return candidate
 		}
 	}

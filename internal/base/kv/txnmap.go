@@ -88,10 +88,13 @@ func (m *TxnMap[Value]) All(yield func(TxnID, Value) bool) {
 }
 
 // Put sets the value of id.
-func (m *TxnMap[Value]) Put(id TxnID, value Value) {
+func (m *TxnMap[Value]) Put(id TxnID, value Value) { m.Swap(id, value) }
+
+// Swap sets the value of id, and returns the previous one or the zero value.
+func (m *TxnMap[Value]) Swap(id TxnID, value Value) (previous Value) {
 	if id == (TxnID{}) {
-		m.zeroValue = new(value)
-		return
+		previous, m.zeroValue = m.Take(id), new(value)
+		return previous
 	}
 	if 4*m.count >= 3*len(m.slots) {
 		m.resize(max(2*len(m.slots), minTxnSlotCount))
@@ -100,7 +103,8 @@ func (m *TxnMap[Value]) Put(id TxnID, value Value) {
 	if slot.id != id {
 		m.count++
 	}
-	*slot = txnSlot[Value]{id, value}
+	previous, *slot = slot.value, txnSlot[Value]{id, value}
+	return previous
 }
 
 func (m *TxnMap[Value]) resize(slotCount int) {
@@ -114,17 +118,22 @@ func (m *TxnMap[Value]) resize(slotCount int) {
 }
 
 // Delete removes id, if the map has it.
-func (m *TxnMap[Value]) Delete(id TxnID) {
+func (m *TxnMap[Value]) Delete(id TxnID) { m.Take(id) }
+
+// Take removes id, and returns its value or the zero value.
+func (m *TxnMap[Value]) Take(id TxnID) (value Value) {
 	if id == (TxnID{}) {
-		m.zeroValue = nil
-		return
+		if m.zeroValue != nil {
+			value, m.zeroValue = *m.zeroValue, nil
+		}
+		return value
 	}
 	if m.count == 0 {
-		return
+		return value
 	}
 	gap, mask := m.findSlot(id), len(m.slots)-1
-	if m.slots[gap].id != id {
-		return
+	if value = m.slots[gap].value; m.slots[gap].id != id {
+		return value
 	}
 	// Later entries of the probe sequence move into the gap, unless their home is behind it.
 	for index := (gap + 1) & mask; m.slots[index].id != (TxnID{}); index = (index + 1) & mask {
@@ -133,4 +142,5 @@ func (m *TxnMap[Value]) Delete(id TxnID) {
 		}
 	}
 	m.slots[gap], m.count = txnSlot[Value]{}, m.count-1
+	return value
 }

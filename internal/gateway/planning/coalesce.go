@@ -2,10 +2,11 @@ package planning
 
 import (
 	"bytes"
-	"cmp"
 	"iter"
 	"math"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -17,6 +18,7 @@ type write struct {
 	shard kv.ShardID
 	// index is the position in the request.
 	index      int32
+	keyHash    uint64
 	kind       kv.MutationKind
 	key, value []byte
 	operand    kv.Operand
@@ -24,47 +26,52 @@ type write struct {
 	readsValue, hasBound bool
 }
 
-func (w write) isAdd() bool { return w.kind == kv.Add }
+func (w *write) isAdd() bool { return w.kind == kv.Add }
 
-func hasSameKey(a, b write) bool { return bytes.Equal(a.key, b.key) }
+func hasSameKey(a, b *write) bool { return a.keyHash == b.keyHash && bytes.Equal(a.key, b.key) }
 
 // coalescedWrites holds the mutations of a request in the form that the shards get.
 type coalescedWrites struct {
 	// writes has one element per key, sorted by shard and key.
-	writes []write
+	writes []*write
 	// steps is the result of listSteps.
-	steps []write
+	steps []*write
 }
 
-// parseMutations appends the validated mutations to writes.
-func (p Planner) parseMutations(writes []write, mutations []*pb.Mutation) ([]write, *pb.Error) {
+// parseMutations validates mutations, and stores them as keys.writes.
+func (p Planner) parseMutations(keys *keyTable, mutations []*pb.Mutation) *pb.Error {
+	keys.writes = slices.Grow(keys.writes, len(mutations))[:len(mutations)]
 	for index, mutation := range mutations {
-		parsed, err := p.parseMutation(mutation)
-		if err != nil {
-			return nil, err
+		w := &keys.writes[index]
+		if err := p.parseMutation(w, mutation); err != nil {
+			return err
 		}
-		parsed.index = int32(index)
-		writes = append(writes, parsed)
+		w.index, keys.sortedWrites = int32(index), append(keys.sortedWrites, w)
 	}
-	return writes, nil
+	return nil
 }
 
-func (p Planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
+// parseMutation overwrites result.
+func (p Planner) parseMutation(result *write, mutation *pb.Mutation) *pb.Error {
 	key := mutation.GetKey()
-	if err := cmp.Or(CheckKey(key), checkValue(key, mutation.GetValue())); err != nil {
-		return write{}, err
+	if err := CheckKey(key); err != nil {
+		return err
 	}
-	if !p.IsInternal && !kv.HasTrait(key, kv.ClientWritable) {
-		return write{}, newKeyError(pb.Error_PERMISSION_DENIED, key, "keys that start with %q are reserved", kv.SystemKeyPrefix)
+	if err := checkValue(key, mutation.Value); err != nil {
+		return err
+	}
+	if kv.IsSystemKey(key) && !p.IsInternal && !kv.IsJobKey(key) {
+		return newKeyError(pb.Error_PERMISSION_DENIED, key, "keys that start with %q are reserved", kv.SystemKeyPrefix)
 	}
 	if mutation.Range != nil {
-		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key, "the mutation kind is %v, but only DELETE_RANGE takes range", mutation.Kind)
+		return newKeyError(pb.Error_INVALID_ARGUMENT, key, "the mutation kind is %v, but only DELETE_RANGE takes range", mutation.Kind)
 	}
 	if len(mutation.Value) > 0 && mutation.Kind != pb.Mutation_PUT || hasOperand(mutation) && mutation.Kind != pb.Mutation_ADD {
-		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key,
+		return newKeyError(pb.Error_INVALID_ARGUMENT, key,
 			"the mutation kind is %v, but only PUT takes value, and only ADD takes amount, minimum and maximum", mutation.Kind)
 	}
-	result := write{shard: kv.ShardOfKey(key, p.ShardCount), key: key}
+	*result = write{}
+	result.shard, result.keyHash, result.key = kv.ShardOfKey(key, p.ShardCount), xxhash.Sum64(key), key
 	switch mutation.Kind {
 	case pb.Mutation_PUT:
 		result.kind, result.value = kv.Put, mutation.Value
@@ -79,14 +86,14 @@ func (p Planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 			result.operand.Maximum = *mutation.Maximum
 		}
 		if result.operand.Minimum > result.operand.Maximum {
-			return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key,
+			return newKeyError(pb.Error_INVALID_ARGUMENT, key,
 				"the ADD's minimum %d is above its maximum %d", result.operand.Minimum, result.operand.Maximum)
 		}
 		result.readsValue, result.hasBound = true, result.operand != kv.UnboundedOperand(mutation.Amount)
 	default:
-		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key, "the mutation kind is %v, expected PUT, DELETE, ADD or DELETE_RANGE", mutation.Kind)
+		return newKeyError(pb.Error_INVALID_ARGUMENT, key, "the mutation kind is %v, expected PUT, DELETE, ADD or DELETE_RANGE", mutation.Kind)
 	}
-	return result, nil
+	return nil
 }
 
 func hasOperand(mutation *pb.Mutation) bool {
@@ -94,11 +101,17 @@ func hasOperand(mutation *pb.Mutation) bool {
 }
 
 // coalesceWrites replaces the writes to each key by one with the same effect as applying them in request order.
-func coalesceWrites(writes []write) (coalescedWrites, *pb.Error) {
-	sortWrites(writes)
+// It reorders and overwrites the slice, and modifies none of the writes.
+func coalesceWrites(writes []*write) (coalescedWrites, *pb.Error) {
+	if sortWrites(writes); areIndependent(writes) {
+		return coalescedWrites{writes: writes}, nil
+	}
 	result := coalescedWrites{writes: writes[:0], steps: listSteps(writes)}
 	for start, end := range findRuns(writes, hasSameKey) {
 		combined := writes[start]
+		if end-start > 1 {
+			combined = new(*combined)
+		}
 		for _, next := range writes[start+1 : end] {
 			if combined.isAdd() && combined.hasBound && !next.isAdd() {
 				return coalescedWrites{}, newKeyError(pb.Error_INVALID_ARGUMENT, next.key, "an ADD with a minimum or maximum is followed by a PUT or DELETE of the same key")
@@ -113,19 +126,35 @@ func coalesceWrites(writes []write) (coalescedWrites, *pb.Error) {
 	return result, nil
 }
 
-// sortWrites sorts by shard, key and request order.
-func sortWrites(writes []write) {
-	slices.SortFunc(writes, func(a, b write) int {
-		if a.shard != b.shard {
-			return cmp.Compare(a.shard, b.shard)
+// areIndependent reports whether the sorted writes have no key twice and at most one Add per shard, so that their order has no effect.
+func areIndependent(writes []*write) bool {
+	var lastAdd *write
+	for index, w := range writes {
+		if index > 0 && hasSameKey(writes[index-1], w) || w.isAdd() && lastAdd != nil && lastAdd.shard == w.shard {
+			return false
 		}
-		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(a.index, b.index))
+		if w.isAdd() {
+			lastAdd = w
+		}
+	}
+	return true
+}
+
+// sortWrites sorts by shard, key and request order.
+func sortWrites(writes []*write) {
+	slices.SortFunc(writes, func(a, b *write) int {
+		if a.shard != b.shard {
+			return int(a.shard) - int(b.shard)
+		}
+		if order := bytes.Compare(a.key, b.key); order != 0 {
+			return order
+		}
+		return int(a.index - b.index)
 	})
 }
 
 // findRuns iterates over the bounds of the longest runs of writes whose elements are in the same group.
-// Passing a pointer or a slice to isSameGroup or yield would move writes to the heap.
-func findRuns(writes []write, isSameGroup func(a, b write) bool) iter.Seq2[int, int] {
+func findRuns(writes []*write, isSameGroup func(a, b *write) bool) iter.Seq2[int, int] {
 	return func(yield func(start, end int) bool) {
 		for start, end := 0, 1; start < len(writes); start, end = end, end+1 {
 			for end < len(writes) && isSameGroup(writes[start], writes[end]) {
@@ -139,7 +168,7 @@ func findRuns(writes []write, isSameGroup func(a, b write) bool) iter.Seq2[int, 
 }
 
 // absorb changes w to the effect of w followed by next. It fails if no single mutation has that effect.
-func (w *write) absorb(next write) (failure wire.Failure) {
+func (w *write) absorb(next *write) (failure wire.Failure) {
 	switch {
 	case !next.isAdd():
 		w.kind, w.value = next.kind, next.value

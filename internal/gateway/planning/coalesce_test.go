@@ -2,6 +2,7 @@ package planning
 
 import (
 	"maps"
+	"slices"
 	"math"
 	"strconv"
 	"strings"
@@ -37,10 +38,18 @@ func TestSmallCommitAllocatesOnlyPreparesAndMutations(t *testing.T) {
 	request := &pb.CommitRequest{Mutations: []*pb.Mutation{
 		{Kind: pb.Mutation_PUT, Key: []byte("{tag}b"), Value: []byte("value")}, {Kind: pb.Mutation_ADD, Key: []byte("{tag}a"), Amount: 1},
 	}}
-	var failure *pb.Error
-	allocationCount := testing.AllocsPerRun(10, func() { _, failure = testPlanner.PlanCommit(request) })
-	require.Nil(t, failure)
-	require.EqualValues(t, 2, allocationCount)
+	// The race detector empties pools at random.
+	var allocationCounts []float64
+	for range 100 {
+		allocationCounts = append(allocationCounts, testing.AllocsPerRun(1, func() {
+			plan, failure := testPlanner.PlanCommit(request)
+			if failure != nil {
+				t.Fatal(failure)
+			}
+			plan.Release()
+		}))
+	}
+	require.EqualValues(t, 2, slices.Min(allocationCounts))
 }
 
 // applyMutation updates rows, and returns false if the result of an Add is out of bounds.

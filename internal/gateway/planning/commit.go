@@ -3,18 +3,22 @@ package planning
 import (
 	"cmp"
 	"encoding/binary"
+	"sync"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
+// maxReusedKeyCount bounds the working memory that a released Plan keeps.
+const maxReusedKeyCount = 256
+
 // Plan is a commit request in the form that the shards get.
 type Plan struct {
 	Fingerprint kv.Fingerprint
 	// Prepares has one element per participant, ascending by shard. They lack the ID and the timestamps.
 	Prepares []wire.Prepare
-	// Elements orders the value failures of a cross-shard commit (C9).
+	// Elements orders the value failures of a cross-shard commit (C9). It is valid until Release.
 	Elements []Element
 	// CopyBytes is the memory of the ranges in Prepares, beyond the one copy of each that the request has.
 	CopyBytes int
@@ -22,48 +26,72 @@ type Plan struct {
 	Expansion *Expansion
 
 	lateShards shardMask
+	keys       keyTable
 }
 
-// PlanCommit validates request and splits it by shard. The plan aliases all of request but its Mutation messages.
-func (p Planner) PlanCommit(request *pb.CommitRequest) (Plan, *pb.Error) {
+// keyTable has the shard of each key of a request, and the hash of each written one, so that neither is computed twice.
+type keyTable struct {
+	// readShards is parallel to the request's read keys, followed by its conditions.
+	readShards []kv.ShardID
+	// writes is in request order, and sortedWrites points to its elements.
+	writes       []write
+	sortedWrites []*write
+	shards       ShardSet
+}
+
+var planPool = sync.Pool{New: func() any { return new(Plan) }}
+
+// Release lets a later plan reuse the memory of plan, but not that of its Prepares and its Expansion. The call is optional.
+func (plan *Plan) Release() {
+	if keys := &plan.keys; cap(keys.writes)+cap(keys.readShards) <= maxReusedKeyCount {
+		*plan = Plan{Elements: plan.Elements[:0], keys: keyTable{keys.readShards[:0], keys.writes[:0], keys.sortedWrites[:0], keys.shards[:0]}}
+		planPool.Put(plan)
+	}
+}
+
+// ListWriteHashes yields the hashes of the written keys, in request order.
+func (plan *Plan) ListWriteHashes(yield func(hash uint64) bool) {
+	for index := 0; index < len(plan.keys.writes) && yield(plan.keys.writes[index].keyHash); {
+		index++
+	}
+}
+
+// PlanCommit validates request and splits it by shard. The plan aliases all of request but its Mutation messages and its read point.
+func (p Planner) PlanCommit(request *pb.CommitRequest) (*Plan, *pb.Error) {
 	if err := cmp.Or(p.checkCommit(request), checkRepeatable(request), p.checkJobRows(request)); err != nil {
-		return Plan{}, err
+		return nil, err
 	}
-	shards, deleted, err := p.addDeletedRanges(make(ShardSet, 0, 8), request)
+	plan := planPool.Get().(*Plan)
+	keys := &plan.keys
+	shards, deleted, err := p.addDeletedRanges(keys.shards, request)
 	if err != nil {
-		return Plan{}, err
+		return nil, err
 	}
-	mutations := p.replaceRangeDeletes(request.Mutations, deleted)
-	writes, err := p.parseMutations(make([]write, 0, 8), mutations)
+	if err := p.parseMutations(keys, p.replaceRangeDeletes(request.Mutations, deleted)); err != nil {
+		return nil, err
+	}
+	coalesced, err := coalesceWrites(keys.sortedWrites)
 	if err != nil {
-		return Plan{}, err
+		return nil, err
 	}
-	var firstShard kv.ShardID
-	if len(writes) > 0 {
-		firstShard = writes[0].shard
+	writes := coalesced.writes
+	for _, w := range writes {
+		shards = shards.AddShard(w.shard)
 	}
-	coalesced, err := coalesceWrites(writes)
+	shards, ranges, err := p.addReadShards(shards, keys, request)
 	if err != nil {
-		return Plan{}, err
-	}
-	writes = coalesced.writes
-	shards, ranges, err := p.addReadShards(shards, request)
-	if err != nil {
-		return Plan{}, err
-	}
-	for index := range writes {
-		shards = shards.AddShard(writes[index].shard)
+		return nil, err
 	}
 	// A deleted range is validated and locked like a scanned one, or a row that is inserted after its expansion would survive.
 	ranges = append(ranges, deleted...)
-	copyBytes := measureRangeCopies(ranges)
-	if err := cmp.Or(checkRangeCopies(copyBytes), checkVoteShards(request, shards), checkBinding(request, shards)); err != nil {
-		return Plan{}, err
+	keys.shards, plan.CopyBytes = shards, measureRangeCopies(ranges)
+	if err := cmp.Or(checkRangeCopies(plan.CopyBytes), checkVoteShards(request, shards), checkBinding(request, shards)); err != nil {
+		return nil, err
 	}
 
-	plan := Plan{Fingerprint: ComputeFingerprint(request), Prepares: newPrepares(request, shards), CopyBytes: copyBytes}
+	plan.Fingerprint, plan.Prepares = ComputeFingerprint(request), newPrepares(request, shards)
 	if len(shards) > 1 {
-		plan.Elements = p.listElements(request.Conditions, mutations)
+		plan.Elements = keys.appendElements(plan.Elements, request)
 	}
 	if len(deleted) > 0 {
 		plan.Expansion = newExpansion(request, deleted, shards)
@@ -71,8 +99,8 @@ func (p Planner) PlanCommit(request *pb.CommitRequest) (Plan, *pb.Error) {
 	}
 	packWrites(writes, shards, plan.Prepares)
 	coalesced.packSteps(shards, plan.Prepares)
-	p.splitReads(request, ranges, shards, plan.Prepares)
-	plan.markLateShards(writes, firstShard)
+	keys.splitReads(request, ranges, plan.Prepares)
+	plan.markLateShards(writes)
 	return plan, nil
 }
 
@@ -92,7 +120,7 @@ func (p Planner) IdentifyCommit(request *pb.CommitRequest) (Identity, *pb.Error)
 	if err := CheckRequestSize(countKeys(request), 0); err != nil && !p.IsInternal {
 		return Identity{}, err
 	}
-	shards, _, err := p.addReadShards(nil, request)
+	shards, _, err := p.addReadShards(nil, &keyTable{}, request)
 	if err == nil {
 		shards, _, err = p.addDeletedRanges(shards, request)
 	}
@@ -126,34 +154,36 @@ func newPrepares(request *pb.CommitRequest, shards ShardSet) []wire.Prepare {
 func (plan *Plan) IsLate(shard kv.ShardID) bool { return plan.lateShards.contains(shard) }
 
 // markLateShards marks those that can refuse a condition or a bound or, if there is
-// none, firstShard. That is the shard of the first mutation, to whose leader clients send a commit.
-func (plan *Plan) markLateShards(writes []write, firstShard kv.ShardID) {
+// none, the shard of the first mutation, to whose leader clients send a commit.
+func (plan *Plan) markLateShards(writes []*write) {
+	isBlind := true
 	for index := range plan.Prepares {
 		if prepare := &plan.Prepares[index]; len(prepare.Conditions) > 0 {
 			plan.lateShards.add(kv.ShardID(prepare.Shard))
+			isBlind = false
 		}
 	}
-	for index := range writes {
-		if w := &writes[index]; w.hasBound {
+	for _, w := range writes {
+		if w.hasBound {
 			plan.lateShards.add(w.shard)
+			isBlind = false
 		}
 	}
-	if isBlind := plan.lateShards == (shardMask{}); isBlind && len(writes) > 0 {
-		plan.lateShards.add(firstShard)
+	if isBlind && len(writes) > 0 {
+		plan.lateShards.add(plan.keys.writes[0].shard)
 	}
 }
 
 // packWrites encodes writes, which are sorted by shard, into one buffer that the prepares share.
-func packWrites(writes []write, shards ShardSet, prepares []wire.Prepare) {
+func packWrites(writes []*write, shards ShardSet, prepares []wire.Prepare) {
 	const maxHeaderBytes, maxOperandBytes = 1 + 2 + 4, 3 * binary.MaxVarintLen64
 	capacity := 0
-	for index := range writes {
-		capacity += maxHeaderBytes + len(writes[index].key) + cmp.Or(len(writes[index].value), maxOperandBytes)
+	for _, w := range writes {
+		capacity += maxHeaderBytes + len(w.key) + cmp.Or(len(w.value), maxOperandBytes)
 	}
 	packed, start := make(kv.Mutations, 0, capacity), 0
-	for index := range writes {
-		w := &writes[index]
-		var operand [maxOperandBytes]byte
+	var operand [maxOperandBytes]byte
+	for index, w := range writes {
 		payload := w.value
 		if w.kind == kv.Add {
 			payload = w.operand.Append(operand[:0])

@@ -1,8 +1,6 @@
 package planning
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -17,21 +15,18 @@ type Element struct {
 	IsCondition, MayFail bool
 }
 
-// listElements returns the conditions and then the mutations, or nil if none of them can fail.
-func (p Planner) listElements(conditions []*pb.Condition, mutations []*pb.Mutation) []Element {
-	isAdd := func(mutation *pb.Mutation) bool { return mutation.Kind == pb.Mutation_ADD }
-	if len(conditions) == 0 && !slices.ContainsFunc(mutations, isAdd) {
-		return nil
+// appendElements appends the conditions and then the mutations of request, unless none of them can fail.
+func (keys *keyTable) appendElements(elements []Element, request *pb.CommitRequest) []Element {
+	start, mayFail := len(elements), len(request.Conditions) > 0
+	for index, condition := range request.Conditions {
+		elements = append(elements, Element{xxhash.Sum64(condition.Key), keys.readShards[len(request.ReadKeys)+index], true, true})
 	}
-	elements := make([]Element, 0, len(conditions)+len(mutations))
-	addElement := func(key []byte, isCondition, mayFail bool) {
-		elements = append(elements, Element{xxhash.Sum64(key), kv.ShardOfKey(key, p.ShardCount), isCondition, mayFail})
+	for index := range keys.writes {
+		w := &keys.writes[index]
+		elements, mayFail = append(elements, Element{w.keyHash, w.shard, false, w.isAdd()}), mayFail || w.isAdd()
 	}
-	for _, condition := range conditions {
-		addElement(condition.Key, true, true)
-	}
-	for _, mutation := range mutations {
-		addElement(mutation.Key, false, isAdd(mutation))
+	if !mayFail {
+		return elements[:start]
 	}
 	return elements
 }

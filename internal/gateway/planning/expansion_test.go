@@ -28,7 +28,7 @@ func isInRange(key string, bounds *pb.KeyRange) bool {
 }
 
 // expandPlan completes plan from rows, in pages of one key.
-func expandPlan(t require.TestingT, plan Plan, rows map[string]int64) {
+func expandPlan(t require.TestingT, plan *Plan, rows map[string]int64) {
 	if plan.Expansion == nil {
 		return
 	}

@@ -2,6 +2,7 @@ package planning
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,8 +14,8 @@ import (
 // validation and its writes (C7). Fingerprints are stored and every gateway must compute the
 // same, so this does not hash the protobuf encoding, which may change with the library.
 func ComputeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
-	var hasher fieldHasher
-	hasher.Reset()
+	hasher := hasherPool.Get().(*fieldHasher)
+	defer hasherPool.Put(hasher)
 	hasher.writeIntegers(request.ReadPoint.GetTimestamp(), request.ReadPoint.GetBinding().GetLeaderToken(),
 		uint64(len(request.ReadKeys)), uint64(len(request.ReadRanges)), uint64(len(request.Conditions)))
 	for _, key := range request.ReadKeys {
@@ -38,24 +39,68 @@ func ComputeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
 	if fetch := request.ReadPoint.GetBinding().GetPendingFetch(); fetch != 0 {
 		hasher.writeIntegers(fetch)
 	}
-	return kv.Fingerprint(hasher.Sum64())
+	return kv.Fingerprint(hasher.finish())
 }
 
-// fieldHasher hashes a sequence of fields in an unambiguous encoding.
-type fieldHasher struct{ xxhash.Digest }
+// fieldHasher hashes a sequence of fields in an unambiguous encoding. It collects small fields, because a call of the hash costs more than their copy.
+type fieldHasher struct {
+	buffer [2048]byte
+	length int
+	// digest has the fields before those in buffer, if hasOverflowed.
+	digest        xxhash.Digest
+	hasOverflowed bool
+}
+
+var hasherPool = sync.Pool{New: func() any { return new(fieldHasher) }}
+
+// reserve makes room for byteCount bytes, if the buffer can have that many.
+func (h *fieldHasher) reserve(byteCount int) bool {
+	if h.length+byteCount > len(h.buffer) {
+		h.flush()
+	}
+	return byteCount <= len(h.buffer)
+}
+
+func (h *fieldHasher) flush() {
+	if !h.hasOverflowed {
+		h.digest.Reset()
+	}
+	_, _ = h.digest.Write(h.buffer[:h.length]) // A hash never fails.
+	h.length, h.hasOverflowed = 0, true
+}
+
+// finish returns the hash, and empties h.
+func (h *fieldHasher) finish() (hash uint64) {
+	if h.hasOverflowed {
+		h.flush()
+		hash = h.digest.Sum64()
+	} else {
+		hash = xxhash.Sum64(h.buffer[:h.length])
+	}
+	h.length, h.hasOverflowed = 0, false
+	return hash
+}
 
 func (h *fieldHasher) writeIntegers(values ...uint64) {
-	encoded := make([]byte, 0, 64)
+	h.reserve(len(values) * binary.MaxVarintLen64)
+	length := h.length
 	for _, value := range values {
-		encoded = binary.AppendUvarint(encoded, value)
+		for ; value >= 0x80; value, length = value>>7, length+1 {
+			h.buffer[length] = byte(value) | 0x80
+		}
+		h.buffer[length], length = byte(value), length+1
 	}
-	_, _ = h.Write(encoded) // A hash never fails.
+	h.length = length
 }
 
 func (h *fieldHasher) writeBytes(first, second []byte) {
-	h.writeIntegers(uint64(len(first)), uint64(len(second)))
-	_, _ = h.Write(first)
-	_, _ = h.Write(second)
+	if h.writeIntegers(uint64(len(first)), uint64(len(second))); h.reserve(len(first) + len(second)) {
+		h.length += copy(h.buffer[h.length:], first)
+		h.length += copy(h.buffer[h.length:], second)
+		return
+	}
+	_, _ = h.digest.Write(first)
+	_, _ = h.digest.Write(second)
 }
 
 func (h *fieldHasher) writeRange(keyRange *pb.KeyRange) {

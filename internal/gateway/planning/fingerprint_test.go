@@ -1,9 +1,13 @@
 package planning
 
 import (
+	"bytes"
+	"encoding/binary"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -69,4 +73,18 @@ func TestFingerprintCoversEveryFieldWithAnEffect(t *testing.T) {
 		}
 		names[fingerprint] = name
 	}
+}
+
+func TestFingerprintDoesNotDependOnTheHashersBuffer(t *testing.T) {
+	rapid.Check(t, func(generator *rapid.T) {
+		request := &pb.CommitRequest{}
+		encoded := make([]byte, 5)
+		for _, valueBytes := range rapid.SliceOf(rapid.IntRange(0, 3*len(fieldHasher{}.buffer)/2)).Draw(generator, "value sizes") {
+			value := bytes.Repeat([]byte{byte(valueBytes)}, valueBytes)
+			request.Mutations = append(request.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: []byte("k"), Value: value})
+			encoded = binary.AppendUvarint(append(encoded, byte(pb.Mutation_PUT), 0, 0, 0, 0, 0, 1), uint64(valueBytes))
+			encoded = append(append(encoded, 'k'), value...)
+		}
+		require.Equal(generator, kv.Fingerprint(xxhash.Sum64(encoded)), ComputeFingerprint(request))
+	})
 }

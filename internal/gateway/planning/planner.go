@@ -34,14 +34,17 @@ func newKeyError(code pb.Error_Code, key []byte, format string, arguments ...any
 
 // CheckKey refuses a key that is empty or too long.
 func CheckKey(key []byte) *pb.Error {
+	if len(key) == 0 || len(key) > kv.MaxKeyBytes {
+		return newKeyLengthError(key)
+	}
+	return nil
+}
+
+func newKeyLengthError(key []byte) *pb.Error {
 	if len(key) == 0 {
 		return newError(pb.Error_INVALID_ARGUMENT, "a key is empty")
 	}
-	if len(key) > kv.MaxKeyBytes {
-		return newKeyError(pb.Error_LIMIT_EXCEEDED, key[:kv.MaxKeyBytes],
-			"a key has %d bytes, and the limit is %d", len(key), kv.MaxKeyBytes)
-	}
-	return nil
+	return newKeyError(pb.Error_LIMIT_EXCEEDED, key[:kv.MaxKeyBytes], "a key has %d bytes, and the limit is %d", len(key), kv.MaxKeyBytes)
 }
 
 func checkValue(key, value []byte) *pb.Error {

@@ -1,6 +1,7 @@
 package planning
 
 import (
+	"bytes"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -24,21 +25,30 @@ func HasReads(request *pb.CommitRequest) bool {
 	return hasReadSet(request) || request.ReadPoint.GetTimestamp() != 0 && slices.ContainsFunc(request.Mutations, isRangeDelete)
 }
 
-// addReadShards adds the shards of request's read keys, read ranges and conditions to shards.
-func (p Planner) addReadShards(shards ShardSet, request *pb.CommitRequest) (ShardSet, []ShardRange, *pb.Error) {
-	for _, key := range request.ReadKeys {
+// addReadShards adds the shards of request's read keys, read ranges and conditions to shards, and fills keys.readShards.
+func (p Planner) addReadShards(shards ShardSet, keys *keyTable, request *pb.CommitRequest) (ShardSet, []ShardRange, *pb.Error) {
+	for index := range len(request.ReadKeys) + len(request.Conditions) {
+		var key []byte
+		if index < len(request.ReadKeys) {
+			key = request.ReadKeys[index]
+		} else {
+			key = request.Conditions[index-len(request.ReadKeys)].GetKey()
+		}
 		if err := CheckKey(key); err != nil {
 			return nil, nil, err
 		}
-		shards = shards.AddShard(kv.ShardOfKey(key, p.ShardCount))
-	}
-	for _, condition := range request.Conditions {
-		if err := CheckKey(condition.GetKey()); err != nil {
-			return nil, nil, err
-		}
-		shards = shards.AddShard(kv.ShardOfKey(condition.Key, p.ShardCount))
+		shard := p.findShard(keys, key)
+		shards, keys.readShards = shards.AddShard(shard), append(keys.readShards, shard)
 	}
 	return p.PlanRanges(shards, request.ReadRanges)
+}
+
+// findShard saves the hash of a key that the request also writes first, as most do.
+func (p Planner) findShard(keys *keyTable, key []byte) kv.ShardID {
+	if len(keys.writes) > 0 && bytes.Equal(keys.writes[0].key, key) {
+		return keys.writes[0].shard
+	}
+	return kv.ShardOfKey(key, p.ShardCount)
 }
 
 // PlanRanges validates requestedRanges, and adds their shards to shards.
@@ -82,24 +92,28 @@ func checkBinding(request *pb.CommitRequest, shards ShardSet) *pb.Error {
 	return nil
 }
 
-// splitReads distributes request's read set and conditions over prepares, which is parallel to shards.
-func (p Planner) splitReads(request *pb.CommitRequest, ranges []ShardRange, shards ShardSet, prepares []wire.Prepare) {
+// splitReads distributes request's read set and conditions over prepares, which is parallel to keys.shards.
+func (keys *keyTable) splitReads(request *pb.CommitRequest, ranges []ShardRange, prepares []wire.Prepare) {
 	for _, planned := range ranges {
 		for shard := planned.FirstShard; shard < planned.EndShard; shard++ {
-			prepare := &prepares[shards.FindIndex(shard)]
+			prepare := &prepares[keys.shards.FindIndex(shard)]
 			prepare.ReadRanges = append(prepare.ReadRanges, planned.Bounds)
 		}
 	}
-	if len(shards) == 1 {
-		prepares[0].ReadKeys, prepares[0].Conditions = request.ReadKeys, request.Conditions
+	if len(keys.readShards) == 0 {
 		return
 	}
-	for _, key := range request.ReadKeys {
-		prepare := &prepares[shards.FindIndex(kv.ShardOfKey(key, p.ShardCount))]
+	if first := keys.readShards[0]; !slices.ContainsFunc(keys.readShards, func(shard kv.ShardID) bool { return shard != first }) {
+		prepare := &prepares[keys.shards.FindIndex(first)]
+		prepare.ReadKeys, prepare.Conditions = request.ReadKeys, request.Conditions
+		return
+	}
+	for index, key := range request.ReadKeys {
+		prepare := &prepares[keys.shards.FindIndex(keys.readShards[index])]
 		prepare.ReadKeys = append(prepare.ReadKeys, key)
 	}
-	for _, condition := range request.Conditions {
-		prepare := &prepares[shards.FindIndex(kv.ShardOfKey(condition.Key, p.ShardCount))]
+	for index, condition := range request.Conditions {
+		prepare := &prepares[keys.shards.FindIndex(keys.readShards[len(request.ReadKeys)+index])]
 		prepare.Conditions = append(prepare.Conditions, condition)
 	}
 }

@@ -11,7 +11,10 @@ type ShardSet []kv.ShardID
 
 // AddShard returns set with shard, in the same memory if it fits.
 func (set ShardSet) AddShard(shard kv.ShardID) ShardSet {
-	if index, isPresent := slices.BinarySearch(set, shard); !isPresent {
+	if len(set) == 0 || set[len(set)-1] < shard {
+		return append(set, shard)
+	}
+	if index := set.FindIndex(shard); set[index] != shard {
 		return slices.Insert(set, index, shard)
 	}
 	return set
@@ -25,9 +28,14 @@ func (set ShardSet) AddRange(first, end kv.ShardID) ShardSet {
 	return set
 }
 
-// FindIndex returns the position of shard, which must be in set.
+// FindIndex returns the position of shard, or of the next higher one. set must have one of them.
 func (set ShardSet) FindIndex(shard kv.ShardID) int {
-	index, _ := slices.BinarySearch(set, shard)
+	index := 0
+	for length := len(set); length > 1; length -= length / 2 {
+		if set[index+length/2-1] < shard {
+			index += length / 2
+		}
+	}
 	return index
 }
 

@@ -12,27 +12,27 @@ import (
 // which Add fails first, it also gets the original mutations as wire.Prepare.Steps.
 
 // listSteps returns the steps of all shards. writes is sorted by sortWrites.
-func listSteps(writes []write) (steps []write) {
-	for shardStart, shardEnd := range findRuns(writes, func(a, b write) bool { return a.shard == b.shard }) {
+func listSteps(writes []*write) (steps []*write) {
+	for shardStart, shardEnd := range findRuns(writes, func(a, b *write) bool { return a.shard == b.shard }) {
 		shardWrites := writes[shardStart:shardEnd]
 		if !needsSteps(shardWrites) {
 			continue
 		}
 		for start, end := range findRuns(shardWrites, hasSameKey) {
-			if keyWrites := shardWrites[start:end]; slices.ContainsFunc(keyWrites, write.isAdd) {
+			if keyWrites := shardWrites[start:end]; slices.ContainsFunc(keyWrites, (*write).isAdd) {
 				steps = append(steps, keyWrites...)
 			}
 		}
 	}
-	slices.SortFunc(steps, func(a, b write) int { return cmp.Compare(a.index, b.index) })
+	slices.SortFunc(steps, func(a, b *write) int { return cmp.Compare(a.index, b.index) })
 	return steps
 }
 
 // needsSteps reports whether an Add among the writes of one shard shares its key, or is out of request order.
-func needsSteps(writes []write) bool {
+func needsSteps(writes []*write) bool {
 	var lastIndex int32
 	for start, end := range findRuns(writes, hasSameKey) {
-		if keyWrites := writes[start:end]; slices.ContainsFunc(keyWrites, write.isAdd) {
+		if keyWrites := writes[start:end]; slices.ContainsFunc(keyWrites, (*write).isAdd) {
 			if len(keyWrites) > 1 || keyWrites[0].index < lastIndex {
 				return true
 			}
@@ -54,8 +54,8 @@ func (coalesced *coalescedWrites) packSteps(shards ShardSet, prepares []wire.Pre
 		prepare := &prepares[shards.FindIndex(step.shard)]
 		prepare.Steps = kv.Mutations(prepare.Steps).Append(mutation)
 	}
-	for index := range coalesced.writes {
-		if w := &coalesced.writes[index]; w.readsValue && !w.isAdd() {
+	for _, w := range coalesced.writes {
+		if w.readsValue && !w.isAdd() {
 			prepare := &prepares[shards.FindIndex(w.shard)]
 			prepare.CheckedKeys = append(prepare.CheckedKeys, w.key)
 		}

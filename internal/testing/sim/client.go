@@ -77,7 +77,7 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 	g, gatewayLoop := i.node.Gateway, i.loops[actor.Gateway]
 	if request.Get.GetDirect() && i.pauseCount == 0 {
 		request, sink := s.recordCall(m, request, reply)
-		if read := g.Bypass.PlanRead(request, sink, nil, gatewayLoop.Now()); read != nil {
+		if read := g.Bypass.PlanRead(request, sink, &gateway.CallOptions{ArrivalTime: gatewayLoop.Now()}); read != nil {
 			s.counts["read that bypassed the gateway"]++
 			g.Bypass.StartReads([]*wire.Read{read})
 		} else {
@@ -88,9 +88,25 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 	gatewayLoop.Post(func() {
 		if request.Commit == nil || !s.history.isClosed {
 			request, sink := s.recordCall(m, request, reply)
-			g.Submit(g.NewCall(request, sink, gateway.CallOptions{}))
+			g.Submit(i.newCall(request, sink))
 		}
 	})
+}
+
+// newCall plans most requests as a Batch stream does, in reused memory, and the others as a unary call does.
+func (i *instance) newCall(request *pb.Request, sink gateway.SinkFunc) *gateway.Call {
+	const unaryInterval = 8
+	if i.callCount++; i.callCount%unaryInterval == 0 {
+		return i.node.Gateway.NewCall(request, sink, gateway.CallOptions{})
+	}
+	defer i.decoder.Reset()
+	encoded := wire.Marshal(request)
+	decoded, err := i.decoder.Decode(encoded)
+	if err != nil {
+		panic(err)
+	}
+	copyResponse := gateway.SinkFunc(func(response *pb.Response) { sink(response.CloneVT()) })
+	return i.node.Gateway.NewCall(decoded, copyResponse, gateway.CallOptions{EncodedBytes: len(encoded), Slots: &i.slots})
 }
 
 // recordCall adds request to the history, and returns it as a client sends it, with the sink that adds its response.

@@ -6,11 +6,13 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/flush"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/server/forwarding"
 	"github.com/jinhai-freight/plimsoll/internal/server/node"
 )
@@ -54,6 +56,10 @@ type instance struct {
 	startTime   time.Duration
 	loadMeter   *loadmeter.Meter
 	flushPolicy flush.Policy
+	// These serve newCall.
+	decoder   grpccodec.RequestDecoder
+	slots     gateway.SlotCache
+	callCount int
 	// gatewayState is the newest state that the gateway has processed.
 	gatewayState  *wire.SiteState
 	siteNodeCount int

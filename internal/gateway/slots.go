@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"sync"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
+)
+
+// The state of a commit is one slot, which a later commit reuses if this one has succeeded. No message points into a slot,
+// and the gateway holds it only through links, so one without any is unreachable. See journal/request-memory.md.
+
+const (
+	maxFreeSlotCount = 8192
+	// slotRefillCount is what a SlotCache takes from the gateway at once.
+	slotRefillCount = 8
+	// A slot is not reused if its commit had more participants or elements than this.
+	maxSlotListLength = 32
+)
+
+// commitSlot has the memory of one commit, apart from its prepares. A free one is zero, apart from the capacity of its spare lists.
+type commitSlot struct {
+	commitState
+	spareParticipants []participant
+	spareElements     []planning.Element
+}
+
+type commitState struct {
+	call            Call
+	commit          commitOperation
+	onlyParticipant [1]participant
+	point           readPointCopy
+}
+
+// readPointCopy holds the read point of a request, whose own memory the decoder reuses.
+type readPointCopy struct {
+	point   pb.ReadPoint
+	binding pb.LeaderBinding
+}
+
+// store returns the copy of point, or nil if that is nil.
+func (c *readPointCopy) store(point *pb.ReadPoint) *pb.ReadPoint {
+	if point == nil {
+		return nil
+	}
+	if copyMessage(&c.point, point); point.Binding != nil {
+		c.point.Binding = copyMessage(&c.binding, point.Binding)
+	}
+	return &c.point
+}
+
+// copyMessage makes a shallow copy of source, which nothing may be modifying, and returns target.
+func copyMessage[Message any](target, source *Message) *Message {
+	*target = *source
+	return target
+}
+
+// allocateParticipants returns count zero elements.
+func (slot *commitSlot) allocateParticipants(count int) []participant {
+	if count <= len(slot.onlyParticipant) {
+		return slot.onlyParticipant[:count]
+	}
+	slot.spareParticipants = allocateSlice(slot.spareParticipants[:cap(slot.spareParticipants)], count)
+	return slot.spareParticipants
+}
+
+// isReusable reports whether nothing refers to the slot of a finished call.
+func (slot *commitSlot) isReusable() bool {
+	call, t := &slot.call, &slot.commit.transaction
+	isLinked := call.waitLink.getList() != nil || call.timeoutLink.getList() != nil || t.link.getList() != nil || t.epochLink.getList() != nil
+	return !isLinked && t.waiters.Len() == 0 && call.requests == nil && call.bindingCheck == nil &&
+		max(len(t.participants), len(t.elements)) <= maxSlotListLength
+}
+
+func (slot *commitSlot) reset() {
+	slot.commitState = commitState{}
+	clear(slot.spareParticipants)
+	slot.spareParticipants, slot.spareElements = slot.spareParticipants[:0], slot.spareElements[:0]
+}
+
+// SlotCache supplies one goroutine's commits with reused memory. The zero value is empty.
+type SlotCache struct {
+	slots [slotRefillCount]*commitSlot
+	count int
+}
+
+// slotPool passes the slots of successful commits from the gateway's loop to the SlotCaches.
+type slotPool struct {
+	// finished belongs to the loop. Its calls have been answered since the last Flush.
+	finished []*commitSlot
+
+	mutex sync.Mutex
+	free  []*commitSlot
+}
+
+// takeSlot returns a free slot. Without a cache, the slot is new and will not be reused.
+func (pool *slotPool) takeSlot(cache *SlotCache) *commitSlot {
+	if cache == nil {
+		return new(commitSlot)
+	}
+	if cache.count == 0 {
+		pool.refillCache(cache)
+	}
+	var slot *commitSlot
+	if cache.count == 0 {
+		slot = new(commitSlot)
+	} else {
+		cache.count--
+		slot, cache.slots[cache.count] = cache.slots[cache.count], nil
+	}
+	if cache.count > 0 {
+		prefetch.Value(cache.slots[cache.count-1])
+	}
+	slot.call.slot = slot
+	return slot
+}
+
+func (pool *slotPool) refillCache(cache *SlotCache) {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	remainingCount := max(len(pool.free)-slotRefillCount, 0)
+	cache.count = copy(cache.slots[:], pool.free[remainingCount:])
+	clear(pool.free[remainingCount:])
+	pool.free = pool.free[:remainingCount]
+}
+
+// releaseFinished runs between two events, when no function is working on a slot.
+func (pool *slotPool) releaseFinished() {
+	if len(pool.finished) == 0 {
+		return
+	}
+	reusable := pool.finished[:0]
+	for _, slot := range pool.finished {
+		if slot.isReusable() {
+			slot.reset()
+			reusable = append(reusable, slot)
+		}
+	}
+	pool.mutex.Lock()
+	pool.free = append(pool.free, reusable[:min(len(reusable), maxFreeSlotCount-len(pool.free))]...)
+	pool.mutex.Unlock()
+	clear(pool.finished)
+	pool.finished = pool.finished[:0]
+}

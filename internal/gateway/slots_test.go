@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"testing"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// submitInSlot returns the response, which the sink copies only if it has a Commit, and the call's slot.
+func (h *harness) submitInSlot(request *pb.Request, cache *SlotCache) (*reply, *commitSlot) {
+	result, sink := h.newReply()
+	call := h.gateway.NewCall(request, SinkFunc(func(response *pb.Response) {
+		if response.Commit != nil {
+			response = response.CloneVT()
+		}
+		sink(response)
+	}), CallOptions{Slots: cache})
+	slot := call.slot
+	h.gateway.Submit(call)
+	h.env.Flush(h.gateway)
+	h.answerEpochFetch()
+	return result, slot
+}
+
+func TestSlotOfASuccessfulCommitIsReusedWithoutChangingItsMessages(t *testing.T) {
+	h, cache := newHarness(t), &SlotCache{}
+	var previousSlot *commitSlot
+	for _, shards := range [][]kv.ShardID{{0, 1, 2}, {3}, {1, 2}, {0, 1, 2, 3}} {
+		key, request := h.newCommit(shards...)
+		result, slot := h.submitInSlot(request, cache)
+		if previousSlot != nil {
+			requireEqual(t, "slot", slot, previousSlot)
+		}
+		for _, sent := range takeMessages[*wire.Prepare](h, len(shards)) {
+			h.requirePending(result)
+			expected := sent.Message.String()
+			t.Cleanup(func() { requireEqual(t, "prepare", sent.Message.String(), expected) })
+			h.deliverVote(key, sent.Message.Shard, prepared, 7)
+		}
+		requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 7)
+		previousSlot = slot
+	}
+}
+
+func TestSlotOfAFailedCommitIsNotReused(t *testing.T) {
+	h, cache := newHarness(t), &SlotCache{}
+	key, request := h.newCommit(0)
+	result, failedSlot := h.submitInSlot(request, cache)
+	h.deliverRefusal(key, 0, wire.Failure_FAILURE_CONFLICT, nil)
+	h.requireError(result, pb.Error_CONFLICT, "")
+
+	_, request = h.newCommit(0)
+	_, slot := h.submitInSlot(request, cache)
+	requireEqual(t, "the slot is reused", slot == failedSlot, false)
+}
+
+// Another gateway can complete the transaction while this one still holds back the late prepares.
+func TestCommitThatEndsBeforeItsEpochLeavesNoReferenceToItsSlot(t *testing.T) {
+	h, cache := newHarness(t), &SlotCache{}
+	key, request := h.newCommit(0, 1)
+	h.gateway.Submit(h.gateway.NewCall(request, SinkFunc(func(*pb.Response) {}), CallOptions{Slots: cache}))
+	h.deliverVote(key, 1, committed, 7)
+	requireEqual(t, "transactions that await an epoch", h.gateway.coordinator.awaitingEpoch.Len(), 0)
+	requireEqual(t, "free slots", len(h.gateway.calls.slots.free), 1)
+}
+
+func TestTableSeparatesTheRequestsWithOneID(t *testing.T) {
+	var table transactionTable
+	transactions := make([]transaction, 4)
+	for index := range transactions {
+		transactions[index].transactionKey = transactionKey{kv.TxnID{High: 1}, kv.Fingerprint(index)}
+		table.add(&transactions[index])
+	}
+	isRemoved := map[int]bool{}
+	for _, removed := range []int{1, 3, 0, 2} {
+		table.remove(&transactions[removed])
+		isRemoved[removed] = true
+		for index := range transactions {
+			requireEqual(t, "the table has the transaction", table.find(transactions[index].transactionKey) == &transactions[index], !isRemoved[index])
+		}
+	}
+	requireEqual(t, "ID count", table.byID.Len(), 0)
+}
+
+func TestCallKeepsNoMemoryOfTheDecoder(t *testing.T) {
+	d := newFreightDriver(t)
+	request := newDirectGet(1, [][]byte{[]byte("key")}, &pb.ReadPoint{Timeline: testTimeline}, false)
+	decoded, _ := d.decoder.Decode(wire.Marshal(request))
+	call := d.gateway.NewCall(decoded, d, CallOptions{})
+	d.decoder.Reset()
+	requireEqual(t, "timeline", call.readPoint.Timeline, testTimeline)
+	d.gateway.Submit(call)
+	requireEqual(t, "key", string(takeMessages[*wire.Read](d.harness, 1)[0].Message.Keys[0]), "key")
+}
+
+func TestReadThatTheGatewayTakesOverIsNotReused(t *testing.T) {
+	h := newBypassHarness(t)
+	_, delayed := h.startBypass()
+	expected := delayed.String()
+	h.advance(timing.RequestRetransmitTimeout + timing.TickInterval)
+	h.env.Sent = nil
+	for range bypassSlotCount {
+		_, read := h.startBypass()
+		h.answerEpochFetch()
+		requireEqual(t, "FinishRead", h.gateway.Bypass.FinishRead(newDirectResult(read, h.epoch.Timestamp()), h.env.Now()), true)
+	}
+	requireEqual(t, "the message in the worker's mailbox", delayed.String(), expected)
+}
