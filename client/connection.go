@@ -204,9 +204,9 @@ func (conn *connection) recordEpoch(epoch uint64) {
 func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) error {
 	var topologyVersion uint64
 	var completed []*call
-	for {
-		message, err := conn.stream.Recv()
-		if err != nil {
+	decoder := &grpccodec.BatchResponseDecoder{}
+	for message := &decoder.BatchResponse; ; {
+		if err := conn.stream.RecvMsg(decoder); err != nil {
 			return err
 		}
 		conn.messageCount.Add(1)
@@ -240,6 +240,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 		completed = conn.confirmer.filterCalls(conn, conn.claimCalls(message.Responses, completed[:0]))
 		conn.completer.completeCalls(completed)
 		clear(completed)
+		clear(message.Responses)
 	}
 }
 

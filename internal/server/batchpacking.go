@@ -34,13 +34,13 @@ func (p *packedResponses) hasRoom(byteCount int) bool {
 	return len(p.encoded)+byteCount <= cap(p.encoded)
 }
 
-// addResponse encodes response, which takes at most maxBytes with its tag and its length. There must be room for that many.
-func (p *packedResponses) addResponse(response *pb.Response, maxBytes int) {
+// appendResponse encodes response, which takes at most maxBytes with its tag and its length. buffer must have the capacity for that many.
+func appendResponse(buffer []byte, response *pb.Response, maxBytes int) []byte {
 	// The generated code writes from the end, and so needs no pass for the sizes. It fails only for types that a Response does not contain.
-	free := p.encoded[len(p.encoded) : len(p.encoded)+maxBytes]
+	free := buffer[len(buffer) : len(buffer)+maxBytes]
 	length, _ := response.MarshalToSizedBufferVT(free)
-	header := binary.AppendUvarint(protowire.AppendTag(p.encoded, batchResponsesField, protowire.BytesType), uint64(length))
-	p.encoded, p.count = append(header, free[maxBytes-length:]...), p.count+1
+	buffer = binary.AppendUvarint(protowire.AppendTag(buffer, batchResponsesField, protowire.BytesType), uint64(length))
+	return append(buffer, free[maxBytes-length:]...)
 }
 
 // release returns a chunk to packedChunkPool.
@@ -56,7 +56,8 @@ func (b *batchStream) stageCommit(response *pb.Response) {
 	if len(b.staged) == 0 || !b.staged[len(b.staged)-1].canPack(maxBytes) {
 		b.staged = append(b.staged, newChunk())
 	}
-	b.staged[len(b.staged)-1].packed.addResponse(response, maxBytes)
+	chunk := b.staged[len(b.staged)-1].packed
+	chunk.encoded, chunk.count = appendResponse(chunk.encoded, response, maxBytes), chunk.count+1
 }
 
 // newChunk returns an empty element for packed responses.
@@ -73,8 +74,7 @@ func (b *batchStream) ReplyWithValue(response *pb.Response) {
 	maxBytes := len(response.Get.Values[0].Value) + len(response.Get.Voters)*binary.MaxVarintLen64 + maxReadOverheadBytes
 	if maxBytes <= maxPackedResponseBytes {
 		var buffer [maxPackedResponseBytes]byte
-		result := packedResponses{encoded: buffer[:0]}
-		if result.addResponse(response, maxBytes); b.tryPublishResult(result.encoded) {
+		if b.tryPublishResult(appendResponse(buffer[:0], response, maxBytes)) {
 			return
 		}
 	}

@@ -36,12 +36,17 @@ func FuzzRequestDecoderAgreesWithGeneratedCode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, earlier, encoded []byte) {
 		var decoder RequestDecoder
 		_, _ = decoder.Decode(earlier) // Whatever it leaves behind must not show.
-		expected := &pb.Request{}
-		expectedErr := expected.UnmarshalVTUnsafe(encoded)
-		if actual, err := decoder.Decode(encoded); err == nil && (expectedErr != nil || !proto.Equal(actual, expected)) {
-			t.Fatalf("decoded {%v}, expected {%v} and the error %v", actual, expected, expectedErr)
-		} else if err != nil && expectedErr == nil && proto.Unmarshal(encoded, expected) == nil {
-			t.Fatalf("got the error %v, expected {%v}", err, expected)
-		}
+		actual, err := decoder.Decode(encoded)
+		requireSameDecoding(t, encoded, actual, err, &pb.Request{})
 	})
+}
+
+// requireSameDecoding compares the result of a decoder with that of the generated code, which fills expected.
+func requireSameDecoding(t *testing.T, encoded []byte, actual proto.Message, err error, expected proto.Message) {
+	expectedErr := Decode(encoded, expected)
+	if err == nil && (expectedErr != nil || !proto.Equal(actual, expected)) {
+		t.Fatalf("decoded {%v}, expected {%v} and the error %v", actual, expected, expectedErr)
+	} else if err != nil && expectedErr == nil && proto.Unmarshal(encoded, expected) == nil {
+		t.Fatalf("got the error %v, expected {%v}", err, expected)
+	}
 }

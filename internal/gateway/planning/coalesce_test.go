@@ -2,8 +2,8 @@ package planning
 
 import (
 	"maps"
-	"slices"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
