@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/consensus"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -36,12 +36,19 @@ func NewAppender(log wal.Log, sendMessages func([]actor.Envelope), deliverRelay 
 
 // HandleMessages handles those of the messages from one node that need only a tail, and sets them to nil.
 func (a *Appender) HandleMessages(from kv.NodeID, messages []wire.Message) {
-	if !slices.ContainsFunc(messages, isForTail) || a.pendingBytes.Load() > minBacklogBytes {
+	count := 0
+	for _, message := range messages {
+		if isForTail(message) {
+			count++
+		}
+	}
+	if count == 0 || a.pendingBytes.Load() > minBacklogBytes {
 		return
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	var write tailWrite
+	write := tailWrite{ends: make([]tailEnd, 0, count), afterSync: make([]actor.Envelope, 0, count)}
+	write.reserve(count)
 	for index, message := range messages {
 		request, isRaft := message.(*wire.Raft)
 		if !isRaft || kv.NodeOfReplica(request.From) != from {
@@ -55,7 +62,7 @@ func (a *Appender) HandleMessages(from kv.NodeID, messages []wire.Message) {
 	if relays := a.takeRelays(messages); len(write.afterSync)+len(relays) > 0 {
 		byteCount := write.measureBytes(relays)
 		a.pendingBytes.Add(byteCount)
-		a.log.Append(write.batch, func() {
+		a.log.Append(wal.Batch{Updates: write.updates}, func() {
 			a.pendingBytes.Add(-byteCount)
 			write.complete(a.sendMessages)
 			for _, relay := range relays {
@@ -72,9 +79,9 @@ func isForTail(message wire.Message) bool {
 
 // tailWrite is the work that one call of HandleMessages causes.
 type tailWrite struct {
-	batch wal.Batch
-	ends  []tailEnd
-	// afterSync is sent once batch and all earlier ones are durable.
+	updateList
+	ends []tailEnd
+	// afterSync is sent once the updates and all earlier ones are durable.
 	afterSync []actor.Envelope
 }
 
@@ -85,7 +92,7 @@ type tailEnd struct {
 
 func (w *tailWrite) addEntries(tail *logTail, request *wire.Raft) {
 	if entries := tail.extend(request); len(entries) > 0 {
-		w.batch.Updates = append(w.batch.Updates, wal.Update{Group: kv.ShardID(request.Shard), HardState: new(tail.state), Entries: entries})
+		w.addUpdate(kv.ShardID(request.Shard), tail.state, entries)
 	}
 	w.ends = append(w.ends, tailEnd{tail, tail.lastIndex})
 	w.afterSync = append(w.afterSync, actor.Envelope{To: kv.NodeOfReplica(request.From), Message: &wire.Raft{
@@ -95,10 +102,8 @@ func (w *tailWrite) addEntries(tail *logTail, request *wire.Raft) {
 
 func (w *tailWrite) measureBytes(relays []*wire.Relay) int64 {
 	byteCount := (len(w.afterSync) + len(relays)) * pendingMessageBytes
-	for _, update := range w.batch.Updates {
-		for _, entry := range update.Entries {
-			byteCount += len(entry.Data)
-		}
+	for _, entry := range w.entries {
+		byteCount += len(entry.Data)
 	}
 	for _, relay := range relays {
 		byteCount += relay.SizeVT()
@@ -132,8 +137,9 @@ func (a *Appender) removeTail(group kv.ShardID) {
 	delete(a.tails, group)
 }
 
-func (a *Appender) takeDurableEntries(tail *logTail) *raftpb.Message {
+// moveDurableEntries is logTail.moveEntries for those that are durable.
+func (a *Appender) moveDurableEntries(tail *logTail, node *consensus.Node) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return tail.takeEntries(tail.durableIndex.Load())
+	return tail.moveEntries(tail.durableIndex.Load(), node)
 }

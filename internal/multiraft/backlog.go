@@ -32,7 +32,7 @@ func (r *Replica) mustDropForBacklog(message *wire.Raft) bool {
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgApp, raftpb.MsgPreVote, raftpb.MsgVote:
 		return r.shared.isBacklogFull && len(message.Entries) > 0 ||
-			len(r.writes) > 0 && len(r.writes[len(r.writes)-1].responses) >= maxPendingResponseCount
+			len(r.writes) > 0 && len(r.writes[len(r.writes)-1].Responses) >= maxPendingResponseCount
 	default:
 		return false
 	}

@@ -15,7 +15,7 @@ import (
 
 func (n *testNode) countPendingResponses() (count int) {
 	for _, write := range n.replica.writes {
-		count += len(write.responses)
+		count += len(write.Responses)
 	}
 	return count
 }

@@ -108,7 +108,7 @@ func (r loadRequest) finishLoad(first uint64, entries []wal.Entry, err error) {
 		r.env.Logger().Error("cannot read applied log entries", "group", r.group, "first_index", first, "error", err)
 		cache.first = cache.getRecentStart()
 	default:
-		cache.loaded = newRaftEntries(entries)
+		cache.loaded = entries
 		r.onLoaded(first)
 	}
 }

@@ -35,7 +35,7 @@ func startCatchUp(t *testing.T) *testGroup {
 }
 
 func (g *testGroup) measureBytesInFlight() int {
-	progress := g.nodes[1].replica.raft.Status().Progress[g.nodes[3].replica.ID()]
+	progress := g.nodes[1].replica.raft.ListFollowers()[1]
 	return int(progress.Next-progress.Match-1) * catchUpEntryBytes
 }
 

@@ -1,16 +1,14 @@
 package multiraft
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// A follower in a steady term delegates the end of its log to the Appender, and its Raft library learns
-// of those entries later. That is safe because the library learns of all of them, and the delegation ends,
+// A follower in a steady term delegates the end of its log to the Appender, and its consensus.Node learns
+// of those entries later. That is safe because the node learns of all of them, and the delegation ends,
 // before the replica votes, campaigns, changes its term, reports its log or writes to it.
 
 // SetAppender lets the host's followers delegate to appender. Nil makes all entries pass through Receive.
@@ -31,7 +29,7 @@ func (s *replicaState) mayDelegate() bool {
 		isMembershipApplied && s.MayAnswer() && !s.recovery.IsSuspect()
 }
 
-// maybeDelegate requires that the library has no pending work, and that the log has queued all of the replica's writes.
+// maybeDelegate requires that the node has no pending work, and that the log has queued all of the replica's writes.
 func (r *Replica) maybeDelegate() {
 	if r.tail == nil && r.shared.appender != nil && r.mayDelegate() {
 		r.tail = &logTail{replicaID: r.id, leaderID: r.status.Lead, state: r.loggedState, lastIndex: r.last.Index, hasLargeTail: r.shared.hasLargeTail}
@@ -39,21 +37,21 @@ func (r *Replica) maybeDelegate() {
 	}
 }
 
-// endDelegation gives the library every entry of the tail. Those that are not durable yet are logged a second time.
+// endDelegation gives the node every entry of the tail. Those that are not durable yet are logged a second time.
 func (r *Replica) endDelegation() {
 	if r.tail == nil {
 		return
 	}
 	r.shared.appender.removeTail(r.group)
 	r.absorbDurableEntries()
-	if message := r.tail.takeEntries(r.tail.lastIndex); message != nil {
-		r.absorbEntries(message, r.startWrite)
+	if r.tail.moveEntries(r.tail.lastIndex, &r.raft) {
+		r.handleOutput(false)
 	}
 	r.tail = nil
 	r.markDirty()
 }
 
-// absorbBeforeMessage brings the library up to date for message. The leader's heartbeat refers only to acknowledged entries.
+// absorbBeforeMessage brings the node up to date for message. The leader's heartbeat refers only to acknowledged entries.
 func (r *Replica) absorbBeforeMessage(message *wire.Raft) {
 	r.absorbDurableEntries()
 	isRoutineHeartbeat := raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat &&
@@ -63,13 +61,10 @@ func (r *Replica) absorbBeforeMessage(message *wire.Raft) {
 	}
 }
 
-// absorbDurableEntries gives the library every entry that the Appender has acknowledged.
+// absorbDurableEntries gives the node every entry that the Appender has acknowledged.
 func (r *Replica) absorbDurableEntries() {
-	if r.tail == nil {
-		return
-	}
-	if message := r.shared.appender.takeDurableEntries(r.tail); message != nil {
-		r.absorbEntries(message, r.skipWrite)
+	if r.tail != nil && r.tail.durableIndex.Load() > r.last.Index && r.shared.appender.moveDurableEntries(r.tail, &r.raft) {
+		r.handleOutput(true)
 		r.lastLeaderContact = r.env.Now()
 	}
 }
@@ -80,18 +75,4 @@ func (r *Replica) watchTail() {
 		r.tail.afterWrite.Store(new(func() { env.Post(r.absorbDurableEntries) }))
 		r.absorbDurableEntries()
 	}
-}
-
-func (r *Replica) absorbEntries(message *raftpb.Message, handleWrite func(request *raftpb.Message)) {
-	// An append causes no error.
-	_ = r.raft.Step(message)
-	r.handleReady(handleWrite)
-}
-
-// skipWrite handles a MsgStorageAppend whose entries are durable and acknowledged already.
-func (r *Replica) skipWrite(request *raftpb.Message) {
-	r.recordWrite(request)
-	r.completeAfterPendingWrites(request.Entries, slices.DeleteFunc(request.Responses, func(response *raftpb.Message) bool {
-		return response.GetType() == raftpb.MsgAppResp
-	}))
 }

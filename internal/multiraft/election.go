@@ -21,8 +21,7 @@ func (r *Replica) maybeCampaign() {
 	}
 	if r.election.pollCampaign() {
 		r.election.tieBreaker.recordCampaign(r.status.RaftState == raft.StatePreCandidate)
-		// Campaign returns no error for a local request.
-		_ = r.raft.Campaign()
+		r.raft.Campaign()
 		r.refreshStatus()
 		r.election.deferCampaign()
 	}
@@ -33,7 +32,7 @@ func (r *Replica) RaiseTerm(minTerm uint64) bool {
 	if !r.IsLeading() || r.Term() >= minTerm {
 		return false
 	}
-	// The library adopts the message's term, and campaigns in the next without a pre-vote.
+	// The node adopts the message's term, and campaigns in the next without a pre-vote.
 	r.step(&wire.Raft{Type: uint32(raftpb.MsgTimeoutNow), To: r.id, Term: minTerm})
 	return true
 }
@@ -42,8 +41,8 @@ func (r *Replica) RaiseTerm(minTerm uint64) bool {
 func (r *Replica) EndTerm() {
 	const endedTermCount = 1 << 16
 	r.endDelegation()
-	// Any message with a higher term makes the library adopt that term.
-	r.step(&wire.Raft{Type: uint32(raftpb.MsgForgetLeader), Term: r.Term() + endedTermCount})
+	r.raft.AdoptTerm(r.Term() + endedTermCount)
+	r.refreshStatus()
 }
 
 // TakeLeadership makes a voter campaign although its leader works. It loses if its log is behind.

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/consensus"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 )
 
@@ -28,11 +29,11 @@ func (e *elector) pollCampaign() bool {
 	return e.timer.pollCampaign(e.env.Now(), e.members.getCampaignDelay())
 }
 
-func (e *elector) recordTermChange(previous raft.BasicStatus) {
+func (e *elector) recordTermChange(previous consensus.Status) {
 	// A pre-candidate that was only behind in its term has waited already. A second backoff could exceed the 5 s of P3.
 	// So has a candidate whose pre-vote one voter granted before a restarted one, which has skipped terms, rejected it.
-	wasBehind := previous.RaftState == raft.StatePreCandidate || previous.RaftState == raft.StateCandidate && e.Term() > previous.GetTerm()+1
-	if wasBehind && e.status.GetVote() == raft.None {
+	wasBehind := previous.RaftState == raft.StatePreCandidate || previous.RaftState == raft.StateCandidate && e.Term() > previous.Term+1
+	if wasBehind && e.status.Vote == raft.None {
 		e.timer.termChangeCount = 0
 	}
 	e.timer.termChangeCount++

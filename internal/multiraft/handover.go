@@ -24,7 +24,7 @@ func (s *replicaState) IsOfferedLeadership() bool {
 
 // FollowsWithoutVote reports whether the replica has a live leader that the other voters have elected.
 func (s *replicaState) FollowsWithoutVote() bool {
-	return s.status.GetVote() == raft.None && s.hasLiveLeader()
+	return s.status.Vote == raft.None && s.hasLiveLeader()
 }
 
 // SetDeclinesLeadership sets the answer to the leader's offers. It does not affect elections.

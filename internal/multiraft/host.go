@@ -1,6 +1,6 @@
 // Package multiraft runs many Raft groups inside one actor, on one shared log.
 //
-// The Raft library does no I/O and, here, keeps no timers: followers are never
+// Package consensus does no I/O and keeps no timers: followers are never
 // ticked. The host starts elections itself, from the node-level failure detector
 // and in placement order, which makes failover fast and simulation deterministic.
 //

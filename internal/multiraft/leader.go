@@ -1,14 +1,16 @@
 package multiraft
 
 import (
-	"go.etcd.io/raft/v3"
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/consensus"
 )
 
-// transferTimeoutTicks is the number of heartbeats after which the library
+// transferTimeoutTicks is the number of heartbeats after which a leader
 // abandons a leadership transfer and accepts proposals again.
 const transferTimeoutTicks = 4
 
@@ -32,26 +34,18 @@ func (r *Replica) tickLeader() {
 	r.maybeTransferLeadership()
 }
 
-// resumeFollowersAt makes the library retry the followers whose next entry is index.
+// resumeFollowersAt makes a leader retry the followers whose next entry is index.
 func (r *Replica) resumeFollowersAt(index uint64) {
-	if !r.isRaftLeader() {
-		return
-	}
-	var waiting []uint64
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != r.id && progress.Next == index {
-			waiting = append(waiting, id)
+	for _, follower := range r.raft.ListFollowers() {
+		if follower.Next == index {
+			r.step(&wire.Raft{Type: uint32(raftpb.MsgHeartbeatResp), From: follower.ID, To: r.id, Term: r.Term()})
 		}
-	})
-	for _, id := range waiting {
-		r.step(&wire.Raft{Type: uint32(raftpb.MsgHeartbeatResp), From: id, To: r.id, Term: r.Term()})
 	}
 }
 
 // hasEntriesInFlight reports whether a follower whose next entry is index has not acknowledged the earlier ones.
-func (r *Replica) hasEntriesInFlight(index uint64) (result bool) {
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		result = result || id != r.id && progress.State == tracker.StateReplicate && progress.Next == index && progress.Match+1 < index
+func (r *Replica) hasEntriesInFlight(index uint64) bool {
+	return slices.ContainsFunc(r.raft.ListFollowers(), func(follower consensus.Follower) bool {
+		return follower.State == tracker.StateReplicate && follower.Next == index && follower.Match+1 < index
 	})
-	return result
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -26,22 +25,19 @@ func (s *resources) getReplicaCacheBytes() int {
 	return min(max(s.cacheBytes/max(s.replicaCount, 1), minCachedBytes), maxCachedBytes)
 }
 
-// logCache is a replica's raft.Storage. It never reads the disk: for entries
-// that are only there, it reports ErrCompacted and records the miss. The library
+// logCache is a replica's consensus.Storage. It never reads the disk: for entries
+// that are only there, it returns none and records the miss. The leader
 // then skips that follower, and the replica loads the entries in the background.
 type logCache struct {
-	initialState      wal.HardState
-	initialMembership *wire.LogPosition
-
 	// first and last bound the durable entries, inclusive.
 	first, last uint64
 	terms       []wal.TermStart
 	// recent ends at last, and includes every entry that is not applied.
-	recent      []*raftpb.Entry
+	recent      []wal.Entry
 	recentBytes int
 
 	// loaded is a run of entries below recent, read back from disk.
-	loaded []*raftpb.Entry
+	loaded []wal.Entry
 	// missedIndex is the start of the last request that found nothing, or zero.
 	missedIndex uint64
 	// isLoading is set while the replica is in its host's loadQueue, or reading.
@@ -51,17 +47,14 @@ type logCache struct {
 
 // loadLogCache reads the entries after applied from disk.
 func loadLogCache(log wal.Log, state wal.GroupState, applied *wire.LogPosition) (*logCache, error) {
-	cache := &logCache{
-		initialState: state.HardState, initialMembership: applied,
-		first: state.FirstIndex, last: applied.Index, terms: slices.Clone(state.Terms),
-	}
+	cache := &logCache{first: state.FirstIndex, last: applied.Index, terms: slices.Clone(state.Terms)}
 	const readBytes = 16 << 20
 	for cache.last < state.LastIndex {
 		entries, err := log.ReadEntries(state.Group, cache.last+1, state.LastIndex, readBytes)
 		if err != nil {
 			return nil, err
 		}
-		cache.appendRecent(newRaftEntries(entries))
+		cache.appendRecent(entries)
 	}
 	return cache, nil
 }
@@ -78,32 +71,34 @@ func findTerm(terms []wal.TermStart, index uint64) uint64 {
 
 func (c *logCache) getRecentStart() uint64 { return c.last + 1 - uint64(len(c.recent)) }
 
+// getRecent returns the entry at index, which must be durable and not applied.
+func (c *logCache) getRecent(index uint64) wal.Entry { return c.recent[index-c.getRecentStart()] }
+
 // appendDurable adds entries, replacing any at or above the first one's index.
-func (c *logCache) appendDurable(entries []*raftpb.Entry) {
+func (c *logCache) appendDurable(entries []wal.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	if start := entries[0].GetIndex(); start <= c.last {
+	if start := entries[0].Index; start <= c.last {
 		keptCount := start - c.getRecentStart()
 		for _, entry := range c.recent[keptCount:] {
 			c.recentBytes -= len(entry.Data)
 		}
-		// The library may still hold slices of the replaced entries.
-		c.recent = slices.Clip(c.recent[:keptCount])
+		c.recent = slices.Delete(c.recent, int(keptCount), len(c.recent))
 		c.terms = slices.DeleteFunc(c.terms, func(term wal.TermStart) bool { return term.Index >= start })
 	}
 	for _, entry := range entries {
-		if len(c.terms) == 0 || c.terms[len(c.terms)-1].Term != entry.GetTerm() {
-			c.terms = append(c.terms, wal.TermStart{Index: entry.GetIndex(), Term: entry.GetTerm()})
+		if len(c.terms) == 0 || c.terms[len(c.terms)-1].Term != entry.Term {
+			c.terms = append(c.terms, wal.TermStart{Index: entry.Index, Term: entry.Term})
 		}
 	}
 	c.appendRecent(entries)
 }
 
-func (c *logCache) appendRecent(entries []*raftpb.Entry) {
+func (c *logCache) appendRecent(entries []wal.Entry) {
 	for _, entry := range entries {
 		c.recentBytes += len(entry.Data)
-		c.last = entry.GetIndex()
+		c.last = entry.Index
 	}
 	c.recent = append(c.recent, entries...)
 }
@@ -113,7 +108,7 @@ func (c *logCache) evictApplied(applied uint64, limitBytes int) {
 	evictedCount, limitCount := 0, limitBytes/cachedBytesPerEntry
 	for c.getRecentStart() <= applied && (len(c.recent) > limitCount || c.recentBytes > limitBytes) {
 		c.recentBytes -= len(c.recent[0].Data)
-		c.recent = c.recent[1:]
+		c.recent[0], c.recent = wal.Entry{}, c.recent[1:]
 		evictedCount++
 	}
 	if evictedCount > limitCount {
@@ -121,36 +116,19 @@ func (c *logCache) evictApplied(applied uint64, limitBytes int) {
 	}
 }
 
-// InitialState implements raft.Storage.
-func (c *logCache) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	state := c.initialState
-	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit},
-		&raftpb.ConfState{Voters: c.initialMembership.Voters, Learners: c.initialMembership.Learners, AutoLeave: new(false)}, nil
-}
-
-// Entries implements raft.Storage.
-func (c *logCache) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	var run []*raftpb.Entry
+// ListEntries implements consensus.Storage.
+func (c *logCache) ListEntries(first uint64) []wal.Entry {
 	switch {
-	case low >= c.getRecentStart():
-		run = c.recent[low-c.getRecentStart():]
-	case len(c.loaded) > 0 && low >= c.loaded[0].GetIndex() && low <= c.loaded[len(c.loaded)-1].GetIndex():
-		run = c.loaded[low-c.loaded[0].GetIndex():]
-	default:
-		c.missedIndex = low
-		return nil, raft.ErrCompacted
+	case first >= c.getRecentStart():
+		return c.recent[first-c.getRecentStart():]
+	case len(c.loaded) > 0 && first >= c.loaded[0].Index && first <= c.loaded[len(c.loaded)-1].Index:
+		return c.loaded[first-c.loaded[0].Index:]
 	}
-	run = run[:min(uint64(len(run)), high-low)]
-	var totalBytes uint64
-	for i, entry := range run {
-		if totalBytes += uint64(len(entry.Data)); totalBytes > maxBytes && i > 0 {
-			return slices.Clip(run[:i]), nil
-		}
-	}
-	return slices.Clip(run), nil
+	c.missedIndex = first
+	return nil
 }
 
-// Term implements raft.Storage.
+// Term implements consensus.Storage.
 func (c *logCache) Term(index uint64) (uint64, error) {
 	switch {
 	case index+1 < c.first:
@@ -161,13 +139,5 @@ func (c *logCache) Term(index uint64) (uint64, error) {
 	return findTerm(c.terms, index), nil
 }
 
-// FirstIndex implements raft.Storage.
-func (c *logCache) FirstIndex() (uint64, error) { return c.first, nil }
-
-// LastIndex implements raft.Storage.
-func (c *logCache) LastIndex() (uint64, error) { return c.last, nil }
-
-// Snapshot implements raft.Storage. Snapshots do not go through the library.
-func (c *logCache) Snapshot() (*raftpb.Snapshot, error) {
-	return nil, raft.ErrSnapshotTemporarilyUnavailable
-}
+// LastIndex implements consensus.Storage.
+func (c *logCache) LastIndex() uint64 { return c.last }

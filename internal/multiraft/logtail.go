@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/consensus"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -16,7 +17,7 @@ const (
 	maxTailEntryCount = 1024
 )
 
-// logTail is the end of a follower's log, which its Raft library has not seen yet.
+// logTail is the end of a follower's log, which its consensus.Node has not seen yet.
 type logTail struct {
 	replicaID, leaderID uint64
 	// The entry at lastIndex has the term of state.
@@ -34,7 +35,7 @@ type logTail struct {
 
 func (t *logTail) isLarge() bool { return t.byteCount.Load() >= maxPostponedBytes }
 
-// isContinuedBy returns false for a message that the Raft library must handle.
+// isContinuedBy returns false for a message that the consensus.Node must handle.
 func (t *logTail) isContinuedBy(request *wire.Raft) bool {
 	byteCount := t.byteCount.Load()
 	for _, entry := range request.Entries {
@@ -47,32 +48,27 @@ func (t *logTail) isContinuedBy(request *wire.Raft) bool {
 	return isFromLeader && isNext && byteCount <= maxTailBytes && len(t.entries)+len(request.Entries) <= maxTailEntryCount
 }
 
-// extend adds the entries of a request that continues the tail, and returns them.
+// extend adds the entries of a request that continues the tail, and returns them. The slice is valid until the tail changes.
 func (t *logTail) extend(request *wire.Raft) []wal.Entry {
-	entries := make([]wal.Entry, len(request.Entries))
-	for offset, entry := range request.Entries {
+	for _, entry := range request.Entries {
 		t.lastIndex++
 		t.byteCount.Add(int64(len(entry.Data)))
-		entries[offset] = wal.Entry{Index: t.lastIndex, Term: entry.Term, Data: entry.Data}
+		t.entries = append(t.entries, wal.Entry{Index: t.lastIndex, Term: entry.Term, Data: entry.Data})
 	}
-	t.entries = append(t.entries, entries...)
 	t.state.Commit = max(t.state.Commit, min(request.Commit, t.lastIndex))
-	return entries
+	return t.entries[len(t.entries)-len(request.Entries):]
 }
 
-// takeEntries removes the entries up to index, and returns them as one MsgApp. It returns nil if there are none.
-func (t *logTail) takeEntries(index uint64) *raftpb.Message {
+// moveEntries moves the entries up to index to node, and reports whether there were any.
+func (t *logTail) moveEntries(index uint64, node *consensus.Node) bool {
 	if len(t.entries) == 0 || index < t.entries[0].Index {
-		return nil
+		return false
 	}
-	taken := t.entries[:index+1-t.entries[0].Index]
-	message := &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: &t.leaderID, To: &t.replicaID, Term: new(t.state.Term), LogTerm: new(t.state.Term),
-		Index: new(taken[0].Index - 1), Commit: new(t.state.Commit), Entries: newRaftEntries(taken),
-	}
-	for _, entry := range taken {
+	moved := t.entries[:index+1-t.entries[0].Index]
+	node.ExtendLog(moved, t.state.Commit)
+	for _, entry := range moved {
 		t.byteCount.Add(-int64(len(entry.Data)))
 	}
-	t.entries = slices.Delete(t.entries, 0, len(taken))
-	return message
+	t.entries = slices.Delete(t.entries, 0, len(moved))
+	return true
 }

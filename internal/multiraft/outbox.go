@@ -4,47 +4,37 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 )
 
-// outbox filters, completes and sends the messages of a replica's Raft library.
-type outbox struct {
-	*replicaState
-	// mustSendProbes is set when the library may have produced an empty append
-	// for a reason other than announcing the commit index.
-	mustSendProbes bool
-}
+// outbox filters, completes and sends the messages of a replica's consensus.Node.
+type outbox struct{ *replicaState }
 
-func (o *outbox) sendRaft(message *raftpb.Message) {
-	// A shard's followers learn the commit index from the next entry or
-	// heartbeat. Announcing it separately would double the number of messages.
-	isCommitNotice := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !o.mustSendProbes
-	if isCommitNotice && o.group != kv.ControlGroup {
-		return
-	}
+func (o *outbox) sendRaft(message *wire.Raft) {
 	if o.wouldDisruptElection(message) {
 		return
 	}
-	encoded := encodeRaftMessage(o.group, message)
-	if message.GetType() == raftpb.MsgAppResp && !recovery.FilterOutgoing(new(o.getView()), encoded) {
-		return
-	}
-	switch message.GetType() {
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgAppResp:
+		if !recovery.FilterOutgoing(new(o.getView()), message) {
+			return
+		}
 	case raftpb.MsgHeartbeat:
-		encoded.OffersLeadership = o.members.offersLeadershipTo(encoded.To)
+		message.OffersLeadership = o.members.offersLeadershipTo(message.To)
 	case raftpb.MsgHeartbeatResp:
-		// The library uses neither Reject nor Index of this message.
-		encoded.Reject, encoded.Index = o.members.lacksState || o.recovery.IsSuspect(), o.applied.Index
-		encoded.DeclinesLeadership, encoded.LoadPercent, encoded.QueueDelayUs = o.offer.isDeclined, o.site.load.PeakPercent, o.site.load.QueueDelayUs
+		// Raft uses neither Reject nor Index of this message.
+		message.Reject, message.Index = o.members.lacksState || o.recovery.IsSuspect(), o.applied.Index
+		message.DeclinesLeadership, message.LoadPercent, message.QueueDelayUs = o.offer.isDeclined, o.site.load.PeakPercent, o.site.load.QueueDelayUs
 	default:
 	}
-	o.env.Send(kv.NodeOfReplica(encoded.To), encoded)
+	o.env.Send(kv.NodeOfReplica(message.To), message)
 }
 
 // wouldDisruptElection reports whether message is from a leader that can no longer hear
 // its majority to one of those nodes. It may still arrive, and would turn a pre-candidate back into
 // a follower, so that no pre-vote that takes longer than timing.RaftHeartbeatInterval could succeed.
-func (o *outbox) wouldDisruptElection(message *raftpb.Message) bool {
-	kind := message.GetType()
-	return (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && o.site.IsOnDeadNode(message.GetTo()) && !o.members.hasLiveQuorum()
+func (o *outbox) wouldDisruptElection(message *wire.Raft) bool {
+	kind := raftpb.MessageType(message.Type)
+	return (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && o.site.IsOnDeadNode(message.To) && !o.members.hasLiveQuorum()
 }

@@ -3,8 +3,6 @@ package multiraft
 import (
 	"iter"
 	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 // No commit waits for a follower to apply an entry. Its entries therefore collect for a few ticks, and its
@@ -16,22 +14,30 @@ const (
 	maxPostponedBytes = 64 << 10
 )
 
-// postponedApplies holds a follower's MsgStorageApply messages.
+// postponedApplies describes a follower's committed entries that are not applied.
 type postponedApplies struct {
-	requests  []*raftpb.Message
+	// lastIndex is the applied index if there are none.
+	lastIndex uint64
 	byteCount int
 }
 
-func (r *Replica) applyOrPostpone(request *raftpb.Message) {
-	r.postponed.requests = append(r.postponed.requests, request)
-	if r.isRaftLeader() {
+func (r *Replica) hasPostponedEntries() bool { return r.postponed.lastIndex > r.applied.Index }
+
+// applyOrPostpone takes the entries up to lastIndex, which are committed and durable.
+func (r *Replica) applyOrPostpone(lastIndex uint64) {
+	first := r.postponed.lastIndex + 1
+	if lastIndex < first {
+		return
+	}
+	if r.postponed.lastIndex = lastIndex; r.isRaftLeader() {
 		r.applyPostponed()
 		return
 	}
 	changesMembership := false
-	for _, entry := range request.Entries {
+	for index := first; index <= lastIndex; index++ {
+		entry := r.log.getRecent(index)
 		r.postponed.byteCount += len(entry.Data)
-		changesMembership = changesMembership || entry.GetType() == raftpb.EntryConfChange
+		changesMembership = changesMembership || isMembershipChange(entry)
 	}
 	// Elections depend on the applied membership.
 	if changesMembership || r.postponed.byteCount >= maxPostponedBytes {
@@ -40,18 +46,19 @@ func (r *Replica) applyOrPostpone(request *raftpb.Message) {
 }
 
 func (r *Replica) applyPostponed() {
-	for _, request := range r.postponed.requests {
-		if !r.isClosed {
-			r.applyEntries(request.Entries)
-			r.deliverResponses(request.Responses)
-		}
+	if r.postponed.byteCount = 0; !r.isClosed {
+		r.applyEntries(r.postponed.lastIndex)
 	}
-	clear(r.postponed.requests)
-	r.postponed = postponedApplies{requests: r.postponed.requests[:0]}
 }
 
 // ApplyPostponedEntries applies the committed entries of a follower now. The state machine must not call it.
-func (r *Replica) ApplyPostponedEntries() { r.applyPostponed() }
+func (r *Replica) ApplyPostponedEntries() {
+	// A new leader may now lead, and a follower delegate.
+	if r.hasPostponedEntries() && r.tail == nil {
+		r.markDirty()
+	}
+	r.applyPostponed()
+}
 
 // ApplySoleVoterEntries follows ApplyPostponedEntries. If the replica is its group's only voter, it applies the durable entries up to the next
 // membership change. They are committed, but the commit index is logged lazily, so a restart omits them until an election. The caller must then close the replica.
@@ -59,11 +66,11 @@ func (r *Replica) ApplySoleVoterEntries() {
 	if !slices.Equal(r.applied.Voters, []uint64{r.id}) {
 		return
 	}
-	entries := slices.DeleteFunc(slices.Clone(r.log.recent), func(entry *raftpb.Entry) bool { return entry.GetIndex() <= r.applied.Index })
-	if end := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }); end >= 0 {
-		entries = entries[:end]
+	lastIndex := r.applied.Index
+	for lastIndex < r.log.last && !isMembershipChange(r.log.getRecent(lastIndex+1)) {
+		lastIndex++
 	}
-	r.applyEntries(entries)
+	r.applyEntries(lastIndex)
 }
 
 func (h *Host) tickPostponed() {
@@ -97,7 +104,7 @@ func (h *Host) listReplicasInTurn(stride int) iter.Seq[*Replica] {
 // scheduleApplies makes the postponed entries of one in stride replicas due, of others in each tick. It returns HasDueEntries.
 func (h *Host) scheduleApplies(stride int) bool {
 	for r := range h.listReplicasInTurn(stride) {
-		if len(r.postponed.requests) > 0 {
+		if r.hasPostponedEntries() {
 			h.due = append(h.due, r)
 		}
 	}
@@ -111,7 +118,7 @@ func (h *Host) HasDueEntries() bool { return len(h.due) > 0 }
 func (h *Host) FlushDue() {
 	for h.FlushUrgent(); h.HasDueEntries(); h.FlushUrgent() {
 		for _, r := range h.due {
-			r.applyPostponed()
+			r.ApplyPostponedEntries()
 		}
 		clear(h.due)
 		h.due = h.due[:0]

@@ -10,16 +10,17 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/consensus"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
-// processReady performs all work that the library has pending.
+// processReady performs all work that the consensus.Node has pending.
 func (r *Replica) processReady() {
 	if r.isClosed {
 		return
 	}
-	r.handleReady(r.startWrite)
-	r.outbox.mustSendProbes = false
+	r.handleOutput(false)
 	if r.log.missedIndex != 0 && !r.log.isLoading && r.log.window.pollOpen(r.env.Now(), r.hasEntriesInFlight(r.log.missedIndex)) {
 		r.shared.loads.addRequest(loadRequest{&r.replicaState, r.resumeFollowersAt})
 	}
@@ -27,83 +28,71 @@ func (r *Replica) processReady() {
 	r.confirmation.maybeStartConfirmation()
 }
 
-func (r *Replica) handleReady(handleWrite func(request *raftpb.Message)) {
-	for r.raft.HasReady() {
-		messages := r.raft.Ready().Messages
-		ownGrants := r.sendPreVoteGrants(messages)
-		for _, message := range messages {
-			switch message.GetType() {
-			case raftpb.MsgStorageAppend:
-				handleWrite(message)
-			case raftpb.MsgStorageApply:
-				r.applyOrPostpone(message)
-			default:
-				r.outbox.sendRaft(message)
-			}
+// handleOutput sends, writes and applies. areEntriesLogged means that the Appender has synced the node's new entries already.
+func (r *Replica) handleOutput(areEntriesLogged bool) {
+	for r.raft.HasOutput() {
+		write := r.raft.TakeWrite()
+		ownGrants := r.sendPreVoteGrants(&write)
+		r.raft.TakeMessages(r.outbox.sendRaft)
+		if areEntriesLogged && len(r.writes) == 0 {
+			r.recordWrite(&write)
+			r.finishWrite(&write)
+		} else {
+			r.startWrite(&write, areEntriesLogged)
 		}
-		if len(ownGrants) > 0 {
-			r.deliverResponses(ownGrants)
-		}
+		r.applyOrPostpone(r.raft.TakeCommitted())
+		r.deliverResponses(ownGrants)
 	}
 }
 
-// sendPreVoteGrants removes the granted pre-votes from the storage requests among messages, and sends them. It returns those for this replica.
+// sendPreVoteGrants removes the granted pre-votes from write, and sends them. It returns those for this replica.
 // They promise nothing, so they need not wait for the log, and the tieBreaker needs them to precede this replica's later requests.
-func (r *Replica) sendPreVoteGrants(messages []*raftpb.Message) (ownGrants []*raftpb.Message) {
-	for _, message := range messages {
-		message.Responses = slices.DeleteFunc(message.Responses, func(response *raftpb.Message) bool {
-			switch {
-			case response.GetType() != raftpb.MsgPreVoteResp || response.GetReject():
-				return false
-			case response.GetTo() == r.id:
-				ownGrants = append(ownGrants, response)
-			default:
-				r.outbox.sendRaft(response)
-			}
-			return true
-		})
-	}
+func (r *Replica) sendPreVoteGrants(write *consensus.Write) (ownGrants []*wire.Raft) {
+	write.Responses = slices.DeleteFunc(write.Responses, func(response *wire.Raft) bool {
+		switch {
+		case raftpb.MessageType(response.Type) != raftpb.MsgPreVoteResp || response.Reject:
+			return false
+		case response.To == r.id:
+			ownGrants = append(ownGrants, response)
+		default:
+			r.outbox.sendRaft(response)
+		}
+		return true
+	})
 	return ownGrants
 }
 
-// completeAfterPendingWrites finishes a MsgStorageAppend that needs no write of its own.
-func (r *Replica) completeAfterPendingWrites(entries []*raftpb.Entry, responses []*raftpb.Message) {
-	if !r.writes.extendNewest(entries, responses) {
-		r.log.appendDurable(entries)
-		r.deliverResponses(responses)
-	}
-}
-
-// startWrite adds a MsgStorageAppend to the host's log batch. A change of the
-// commit index alone is not written: it goes with the next entries.
-func (r *Replica) startWrite(request *raftpb.Message) {
+// startWrite adds write to the host's log batch. A change of the commit index alone is not written: it goes with the next entries.
+func (r *Replica) startWrite(write *consensus.Write, areEntriesLogged bool) {
 	previous := r.loggedState
-	r.recordWrite(request)
+	r.recordWrite(write)
 	changesVote := previous.Term != r.loggedState.Term || previous.Vote != r.loggedState.Vote
-	if len(request.Entries) == 0 && !changesVote {
-		r.completeAfterPendingWrites(nil, request.Responses)
+	if (len(write.Entries) == 0 || areEntriesLogged) && !changesVote {
+		if !r.writes.extendNewest(write) {
+			r.deliverResponses(write.Responses)
+		}
 		return
 	}
-	write := pendingWrite{entries: request.Entries, responses: request.Responses, changesVote: changesVote}
+	pending := pendingWrite{Write: *write, changesVote: changesVote}
 	if changesVote {
-		write.startedAt = r.env.Now()
+		pending.startedAt = r.env.Now()
 		r.election.timer.pendingVoteCount++
 	}
 	if r.election.timer.pendingVoteCount == 0 {
-		write.responses = slices.DeleteFunc(write.responses, r.maybeAcknowledgeFromLog)
+		pending.Responses = slices.DeleteFunc(pending.Responses, r.maybeAcknowledgeFromLog)
 	}
-	r.shared.batch.addWrite(r, write)
+	r.shared.batch.addWrite(r, pending)
 }
 
 // maybeAcknowledgeFromLog returns true if the log's writer will send response, which saves it a pass through
 // the loop. That is for the acknowledgment of a leader's own newest entry, which sendRaft would not change.
-func (r *Replica) maybeAcknowledgeFromLog(response *raftpb.Message) bool {
-	acknowledged := recovery.EntryID{Term: response.GetTerm(), Index: response.GetIndex()}
-	isAcknowledgment := response.GetType() == raftpb.MsgAppResp && !response.GetReject() && response.GetTo() != r.id
+func (r *Replica) maybeAcknowledgeFromLog(response *wire.Raft) bool {
+	acknowledged := recovery.EntryID{Term: response.Term, Index: response.Index}
+	isAcknowledgment := raftpb.MessageType(response.Type) == raftpb.MsgAppResp && !response.Reject
 	if !isAcknowledgment || acknowledged != r.last || acknowledged.Term != r.Term() {
 		return false
 	}
-	r.shared.batch.afterSync = append(r.shared.batch.afterSync, actor.Envelope{To: kv.NodeOfReplica(response.GetTo()), Message: encodeRaftMessage(r.group, response)})
+	r.shared.batch.afterSync = append(r.shared.batch.afterSync, actor.Envelope{To: kv.NodeOfReplica(response.To), Message: response})
 	return true
 }
 
@@ -117,54 +106,58 @@ func (r *Replica) completeWrite() {
 		now := r.env.Now()
 		r.election.timer.finishVoteWrite(now, r.members.getCampaignDelay(), now-write.startedAt, r.env.Random)
 	}
-	r.log.appendDurable(write.entries)
-	r.deliverResponses(write.responses)
-}
-
-func (r *Replica) deliverResponses(responses []*raftpb.Message) {
-	for _, response := range responses {
-		if response.GetTo() != r.id {
-			r.outbox.sendRaft(response)
-			continue
-		}
-		// The only error is for a replica that has been removed from its group.
-		_ = r.raft.Step(response)
-		if kind := response.GetType(); kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
-			r.refreshStatus()
-		}
-	}
+	r.finishWrite(&write.Write)
 	r.markDirty()
 }
 
-func (r *Replica) applyEntries(entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		recovery.AdvancePosition(r.applied, recovery.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()})
-		switch {
-		case entry.GetType() == raftpb.EntryConfChange:
-			r.applyMembershipChange(entry)
-		case len(entry.Data) > 0:
-			r.machine.Apply(entry.GetIndex(), entry.Data)
+func (r *Replica) finishWrite(write *consensus.Write) {
+	r.log.appendDurable(write.Entries)
+	r.raft.RecordDurable(write.Receipt)
+	r.deliverResponses(write.Responses)
+}
+
+// deliverResponses sends the responses of a durable write. Those for this replica are its own votes.
+func (r *Replica) deliverResponses(responses []*wire.Raft) {
+	for _, response := range responses {
+		if response.To == r.id {
+			r.step(response)
+		} else {
+			r.outbox.sendRaft(response)
 		}
 	}
+}
+
+// applyEntries applies the durable entries up to lastIndex.
+func (r *Replica) applyEntries(lastIndex uint64) {
+	for r.applied.Index < lastIndex {
+		entry := r.log.getRecent(r.applied.Index + 1)
+		recovery.AdvancePosition(r.applied, recovery.EntryID{Term: entry.Term, Index: entry.Index})
+		switch {
+		case isMembershipChange(entry):
+			r.applyMembershipChange(entry)
+		case len(entry.Data) > 0:
+			r.machine.Apply(entry.Index, entry.Data)
+		}
+	}
+	r.raft.RecordApplied(r.applied.Index)
 	r.log.evictApplied(r.applied.Index, r.shared.getReplicaCacheBytes())
 }
 
-func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
+func (r *Replica) applyMembershipChange(entry wal.Entry) {
 	change := &raftpb.ConfChange{}
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
-		r.env.Fail(fmt.Errorf("decode the membership change at index %d of group %d: %w", entry.GetIndex(), r.group, err))
+		r.env.Fail(fmt.Errorf("decode the membership change at index %d of group %d: %w", entry.Index, r.group, err))
 	}
 	if r.isRaftLeader() {
 		r.members.startAnnouncement()
 	}
-	membership := r.raft.ApplyConfChange(change)
-	r.applied.Voters, r.applied.Learners = membership.Voters, membership.Learners
+	r.applied.Voters, r.applied.Learners = r.raft.ApplyMembershipChange(change)
 	r.refreshStatus()
 	// A restart must not bring back a voter that has deleted its replica since.
 	r.shared.batch.addWrite(r, pendingWrite{commitsMembership: true})
 }
 
-// receiveRaft passes a peer's message to the library.
+// receiveRaft passes a peer's message to the consensus.Node.
 func (r *Replica) receiveRaft(message *wire.Raft) {
 	if r.mustDropForBacklog(message) {
 		return
@@ -190,7 +183,6 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp {
 			r.Supervisor.recordHeartbeatResponse(message)
 		}
-		r.outbox.mustSendProbes = r.outbox.mustSendProbes || message.Reject || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp
 		if message.Term > r.Term() {
 			r.applyEffects(r.recovery.ReceiveHigherTerm(new(r.getView()), message))
 		}
@@ -207,14 +199,6 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 }
 
 func (r *Replica) step(message *wire.Raft) {
-	// The only error is for a response from a replica that has been removed.
-	_ = r.raft.Step(decodeRaftMessage(message))
-	kind := raftpb.MessageType(message.Type)
-	isRoutine := message.Term == r.Term() &&
-		(kind == raftpb.MsgAppResp || kind == raftpb.MsgApp && message.From == r.status.Lead)
-	if isRoutine {
-		r.markDirty()
-	} else {
-		r.refreshStatus()
-	}
+	r.raft.Step(message)
+	r.refreshStatus()
 }

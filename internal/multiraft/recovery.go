@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -16,7 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
-// This file connects a replica's recovery.Machine to the log, the network and the Raft library. It decides nothing.
+// This file connects a replica's recovery.Machine to the log, the network and the consensus.Node. It decides nothing.
 
 func formatSuspectKey(group kv.ShardID) string { return fmt.Sprintf("raft/suspect/%d", group) }
 
@@ -92,8 +90,7 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 	}
 	if effects.Term != 0 {
 		r.endDelegation()
-		// Any message with a higher term makes the library adopt that term.
-		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(effects.Term)})
+		r.raft.AdoptTerm(effects.Term)
 		r.refreshStatus()
 	}
 	if effects.ResumesVoter && IsUnresumed(r.disk, r.group) {
@@ -148,11 +145,11 @@ func (r *Replica) mayDiscard(leader kv.NodeID, position *wire.LogPosition) bool 
 func (s *replicaState) answerLogQuery(query *wire.LogQuery) {
 	report := s.recovery.BuildLogReport(new(s.getView()), query)
 	if report.Nonce = query.Nonce; report.IsLeader {
-		s.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if id == query.From {
-				report.AcknowledgedIndex = progress.Match
+		for _, follower := range s.raft.ListFollowers() {
+			if follower.ID == query.From {
+				report.AcknowledgedIndex = follower.Match
 			}
-		})
+		}
 	}
 	s.env.Send(kv.NodeOfReplica(query.From), report)
 }

@@ -3,7 +3,6 @@ package multiraft
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -11,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/consensus"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -21,6 +21,8 @@ const (
 	maxInflightCount = 64
 	maxInflightBytes = 4 << 20
 )
+
+var limits = consensus.Limits{MessageBytes: maxMessageBytes, InflightCount: maxInflightCount, InflightBytes: maxInflightBytes, TransferTicks: transferTimeoutTicks}
 
 // UnusableLogError reports a log that is damaged, or does not contain the position of the state machine's snapshot.
 type UnusableLogError struct {
@@ -40,7 +42,7 @@ type StateMachine interface {
 	SetLeading(leading bool)
 }
 
-// Replica is this node's member of one Raft group. It advances the Raft library, writes
+// Replica is this node's member of one Raft group. It advances its consensus.Node, writes
 // the log and applies it. Its parts make the decisions, and have no reference to it.
 type Replica struct {
 	replicaState
@@ -63,7 +65,7 @@ type Replica struct {
 }
 
 func newReplica(shared *resources, machine StateMachine, initial replicaState) *Replica {
-	r := &Replica{replicaState: initial, shared: shared, machine: machine}
+	r := &Replica{replicaState: initial, shared: shared, machine: machine, postponed: postponedApplies{lastIndex: initial.applied.Index}}
 	state := &r.replicaState
 	r.Supervisor = Supervisor{replicaState: state, lastRebalance: &shared.lastRebalance, recheckIndex: r.applied.Index}
 	r.Snapshot = SnapshotNeed{env: r.env, applied: r.applied}
@@ -116,26 +118,11 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 		last:    getLastEntry(state), discardedEnd: discardedEnd,
 		loggedState: state.HardState, initialLastIndex: state.LastIndex,
 	})
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                        r.id,
-		HeartbeatTick:             1,
-		ElectionTick:              transferTimeoutTicks,
-		Storage:                   cache,
-		Applied:                   applied.Index,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
-		MaxCommittedSizePerReady:  math.MaxUint64,
-		MaxInflightMsgs:           maxInflightCount,
-		MaxInflightBytes:          maxInflightBytes,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{h.env, group},
-	})
-	if err != nil {
-		return nil, fmt.Errorf("start group %d: %w", group, err)
-	}
-	r.loadStatus()
+	r.raft = consensus.New(consensus.Config{
+		Group: uint32(group), ID: r.id, State: state.HardState, Applied: applied,
+		AnnouncesCommits: group == kv.ControlGroup, Limits: &limits, Logger: raftLogger{h.env, group},
+	}, cache)
+	r.status = r.raft.GetStatus()
 	r.members = memberSet{self: r.id, site: &h.site, applied: r.applied}
 	r.recovery = recovery.NewMachine(new(r.getView()), h.log.GetMetadata(formatSuspectKey(group)) != nil, h.env.Random)
 	h.replicas, h.replicaCount = append(h.replicas, r), h.replicaCount+1
@@ -179,7 +166,7 @@ func (r *Replica) Propose(data []byte) bool {
 	if r.log.missedIndex != 0 {
 		r.log.window.recordProposal(len(data))
 	}
-	if !r.CanPropose() || r.raft.Propose(data) != nil {
+	if !r.CanPropose() || !r.raft.Propose(data) {
 		return false
 	}
 	r.last.Index++
@@ -194,16 +181,14 @@ func (r *Replica) markDirty() {
 	}
 }
 
-func (r *Replica) loadStatus() {
-	r.status = r.raft.BasicStatus()
-	r.term = r.status.GetTerm()
-}
-
 // refreshStatus must follow every call that can change the term or the role.
 func (r *Replica) refreshStatus() {
+	r.markDirty()
 	previous := r.status
-	r.loadStatus()
-	if r.Term() != previous.GetTerm() {
+	if r.status = r.raft.GetStatus(); r.status == previous {
+		return
+	}
+	if r.Term() != previous.Term {
 		r.shared.hasTermChange = true
 		r.election.recordTermChange(previous)
 	}
@@ -216,10 +201,9 @@ func (r *Replica) refreshStatus() {
 		r.members.startTerm()
 		r.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
 	}
-	r.markDirty()
 }
 
-// updateLeading tells the state machine whether it may lead. The library has no
+// updateLeading tells the state machine whether it may lead. The node has no
 // entries that processReady has not seen, so last is exact.
 func (r *Replica) updateLeading() {
 	if !r.isRaftLeader() || !r.members.hasLiveQuorum() {

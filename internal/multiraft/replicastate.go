@@ -10,12 +10,13 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/consensus"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // replicaState is what a Replica knows of its log and its group. The replica and its
-// parts share it. Its methods neither advance the Raft library nor write to the log.
+// parts share it. Its methods neither advance the consensus.Node nor write to the log.
 type replicaState struct {
 	env  actor.Env
 	disk wal.Log
@@ -23,11 +24,9 @@ type replicaState struct {
 
 	group kv.ShardID
 	id    uint64
-	raft  *raft.RawNode
-	// status is the library's state as of the last call to refreshStatus.
-	status raft.BasicStatus
-	// term is that of status, which keeps it behind two pointers.
-	term     uint64
+	// status is that of raft as of the last call to refreshStatus.
+	status   consensus.Status
+	raft     consensus.Node
 	recovery *recovery.Machine
 	members  memberSet
 	offer    offerState
@@ -63,7 +62,7 @@ type replicaState struct {
 func (s *replicaState) ID() uint64 { return s.id }
 
 // Term returns the highest term that the replica has seen.
-func (s *replicaState) Term() uint64 { return s.term }
+func (s *replicaState) Term() uint64 { return s.status.Term }
 
 // Leader returns the node that the replica takes for the leader, or zero.
 func (s *replicaState) Leader() kv.NodeID { return kv.NodeOfReplica(s.status.Lead) }
@@ -115,15 +114,17 @@ func (s *replicaState) SetPlacement(nodes []uint32) { s.members.placement = node
 // it is not promoted and no other replica is removed in its favor.
 func (s *replicaState) MarkStateLost() { s.members.lacksState = true }
 
-// recordWrite takes the state and the last entry from a MsgStorageAppend.
-func (s *replicaState) recordWrite(request *raftpb.Message) {
-	if request.Term != nil {
-		s.loggedState = wal.HardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()}
-	}
-	for _, entry := range request.Entries {
-		s.last = recovery.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
-		if entry.GetType() == raftpb.EntryConfChange {
-			s.loggedMembershipIndex = entry.GetIndex()
+// recordWrite takes the state and the last entry from write.
+func (s *replicaState) recordWrite(write *consensus.Write) {
+	s.loggedState = write.State
+	for _, entry := range write.Entries {
+		s.last = recovery.EntryID{Term: entry.Term, Index: entry.Index}
+		if isMembershipChange(entry) {
+			s.loggedMembershipIndex = entry.Index
 		}
 	}
+}
+
+func isMembershipChange(entry wal.Entry) bool {
+	return raftpb.EntryType(entry.Type) == raftpb.EntryConfChange
 }

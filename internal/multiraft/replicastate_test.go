@@ -15,14 +15,14 @@ import (
 
 var testVoters = []uint64{kv.NewReplicaID(1, initialGeneration), kv.NewReplicaID(2, initialGeneration), kv.NewReplicaID(3, initialGeneration)}
 
-// newLeadingState returns the state of the first of testVoters, which leads in term 5 without a Raft library.
+// newLeadingState returns the state of the first of testVoters, which leads in term 5 without a consensus.Node.
 func newLeadingState() (*replicaState, *actortest.Env) {
 	env := actortest.NewEnv(1)
 	state := &replicaState{
 		env: env, id: testVoters[0], log: &logCache{}, site: &siteView{Site: recovery.Site{Self: 1, Liveness: &wire.Liveness{}}},
 		applied: &wire.LogPosition{Index: 10, Term: 5, Voters: testVoters}, leadingTerm: 5, isLeading: true,
 	}
-	state.term, state.status.RaftState = state.leadingTerm, raft.StateLeader
+	state.status.Term, state.status.RaftState = state.leadingTerm, raft.StateLeader
 	state.members = memberSet{self: state.id, site: state.site, applied: state.applied}
 	state.members.startTerm()
 	return state, env
@@ -61,7 +61,7 @@ func TestOutboxDropsHeartbeatOnlyWithoutLiveQuorum(t *testing.T) {
 		state, env := newLeadingState()
 		state.site.Liveness.Dead = dead
 		o := outbox{replicaState: state}
-		if o.sendRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &testVoters[1]}); len(env.Sent) != expectedCount {
+		if o.sendRaft(&wire.Raft{Type: uint32(raftpb.MsgHeartbeat), To: testVoters[1]}); len(env.Sent) != expectedCount {
 			t.Fatalf("sent %d heartbeats with the dead nodes %v, expected %d", len(env.Sent), dead, expectedCount)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -78,8 +77,8 @@ func (s *Supervisor) HoldLog(node kv.NodeID, index uint64) {
 // superviseLaggingFollowers holds the log for followers that advance through it,
 // and notifies those that are behind its start.
 func (s *Supervisor) superviseLaggingFollowers() {
-	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		node := kv.NodeOfReplica(id)
+	for _, progress := range s.raft.ListFollowers() {
+		id, node := progress.ID, kv.NodeOfReplica(progress.ID)
 		switch {
 		case s.members.isSynchronized(id):
 			s.holds.removeHold(node)
@@ -91,11 +90,11 @@ func (s *Supervisor) superviseLaggingFollowers() {
 		case progress.State == tracker.StateReplicate:
 			s.holds.advanceHold(node, progress.Match, s.env.Now())
 		}
-	})
+	}
 }
 
 func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
-	if !r.MayAnswer() || notice.Term != r.Term() || len(r.writes) > 0 || len(r.postponed.requests) > 0 {
+	if !r.MayAnswer() || notice.Term != r.Term() || len(r.writes) > 0 || r.hasPostponedEntries() {
 		return
 	}
 	// A row diff would replace the commits of a primary's diverged learner without an export. Its site may have become the standby since.
@@ -119,7 +118,7 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 		return
 	}
 	// Either a snapshot has been installed, or this shows the leader that the two have diverged.
-	r.outbox.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.id, To: &notice.From, Term: &notice.Term, Index: &r.applied.Index})
+	r.outbox.sendRaft(&wire.Raft{Shard: notice.Shard, Type: uint32(raftpb.MsgAppResp), From: r.id, To: notice.From, Term: notice.Term, Index: r.applied.Index})
 }
 
 // GetInitialPosition returns the position of the group's state before any snapshot.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -97,20 +97,16 @@ func (s *Supervisor) selectUnplacedNodes() []kv.NodeID {
 
 // updateSynchronized counts a follower as caught up if it has what was applied one heartbeat ago.
 func (s *Supervisor) updateSynchronized() {
-	var caughtUp []uint64
-	followerCount := 0
-	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == s.id {
-			return
+	const usualFollowerCount = 8
+	followers, caughtUp := s.raft.ListFollowers(), make([]uint64, 0, usualFollowerCount)
+	for _, follower := range followers {
+		if follower.State == tracker.StateReplicate && follower.Match >= s.leader.previousApplied && !s.site.IsOnDeadNode(follower.ID) {
+			caughtUp = append(caughtUp, follower.ID)
 		}
-		followerCount++
-		if progress.State == tracker.StateReplicate && progress.Match >= s.leader.previousApplied && !s.site.IsOnDeadNode(id) {
-			caughtUp = append(caughtUp, id)
-		}
-	})
+	}
 	s.members.followers.recordHeartbeat(s.env.Now(), caughtUp)
 	s.leader.previousApplied = s.applied.Index
-	if len(s.members.followers.synchronized) == followerCount {
+	if len(s.members.followers.synchronized) == len(followers) {
 		s.log.loaded = nil
 	}
 }
@@ -148,7 +144,12 @@ func (s *Supervisor) maybeChangeMembership() bool {
 		return false
 	}
 	kind, replicaID := s.members.planChange(s.env.Now())
-	if replicaID == 0 || s.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &replicaID}) != nil {
+	if replicaID == 0 {
+		return false
+	}
+	if change, err := proto.Marshal(&raftpb.ConfChange{Type: new(kind), NodeId: new(replicaID)}); err != nil {
+		s.env.Fail(err)
+	} else if !s.raft.ProposeMembershipChange(change) {
 		return false
 	}
 	s.last.Index++

@@ -4,7 +4,7 @@ import "time"
 
 // Elections, membership and recovery of Raft groups.
 const (
-	// RaftHeartbeatInterval paces the library's heartbeats. They retransmit lost
+	// RaftHeartbeatInterval paces a leader's heartbeats. They retransmit lost
 	// appends and carry the commit index; they do not detect dead nodes.
 	RaftHeartbeatInterval = 100 * time.Millisecond
 	// LeaderSilenceTimeout detects a leader that has stopped leading while its

@@ -90,7 +90,7 @@ func (m *Machine) VerifyJoinRequest(v *View, request *wire.JoinRequest) (isValid
 }
 
 // FilterOutgoing reports whether message may be sent. It names the term of an acknowledged entry,
-// unless that is the leader's own: the Raft library acknowledges its commit index for any
+// unless that is the leader's own: a follower acknowledges its commit index for any
 // append that starts below it, without a comparison.
 func FilterOutgoing(v *View, message *wire.Raft) bool {
 	if raftpb.MessageType(message.Type) != raftpb.MsgAppResp || message.Reject {
@@ -106,7 +106,7 @@ func FilterOutgoing(v *View, message *wire.Raft) bool {
 	return true
 }
 
-// verifyAcknowledgment reports whether the Raft library may see a response to an append.
+// verifyAcknowledgment reports whether the consensus.Node may see a response to an append.
 func (m *Machine) verifyAcknowledgment(v *View, response *wire.Raft, effects *Effects) bool {
 	if response.Reject || response.LogTerm == 0 || response.Term != v.Term || !v.IsRaftLeader {
 		return true

@@ -9,7 +9,7 @@
 //     The history of most voters is kept (conflict.go, rollbackclaim.go, discard.go).
 //
 // Machine is a pure state machine: it does no I/O, reads no clock and never calls the
-// Raft library. Each method takes a View of the replica and an event, and returns
+// consensus.Node. Each method takes a View of the replica and an event, and returns
 // Effects. The scripts in testdata show each rule.
 package recovery
 
@@ -98,7 +98,7 @@ func (m *Machine) mayVoteFor(v *View, term uint64, last EntryID) bool {
 	return m.MayAnswer() && (m.check == nil || term > m.check.term && m.check.isCurrent(v, last))
 }
 
-// FilterIncoming reports whether the Raft library may see message. It may clear the commit index of a heartbeat.
+// FilterIncoming reports whether the consensus.Node may see message. It may clear the commit index of a heartbeat.
 func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, effects Effects) {
 	if m.refuseSecondLeader(v, message, &effects) {
 		return false, effects

@@ -1,0 +1,49 @@
+package mutation
+
+func init() { mutants = append(mutants, consensusMutants...) }
+
+const libraryComparison = "TestNodeMatchesLibraryOnRandomSchedules"
+
+// consensusMutants each break a rule of Raft's log replication.
+var consensusMutants = []mutant{
+	{
+		name: "P1 a leader counts its unsynced entries", test: libraryComparison,
+		original:    `usualVoterCount), n.log.durable)`,
+		replacement: `usualVoterCount), n.log.lastIndex)`,
+	},
+	{
+		name: "P1 a learner counts toward the majority", test: libraryComparison,
+		original:    `!follower.IsLearner {`,
+		replacement: `true {`,
+	},
+	{
+		name: "P1 a leader commits an entry of an earlier term by itself", test: libraryComparison,
+		original:    `|| index < n.firstOwnIndex`,
+		replacement: ``,
+	},
+	{
+		name: "P1 the write of a replaced entry counts as durable", test: libraryComparison,
+		original:    `receipt.truncationCount != l.truncationCount ||`,
+		replacement: ``,
+	},
+	{
+		name: "P1 a repeated append truncates the log", test: libraryComparison,
+		original:    `!n.log.hasEntry(response.Index, entry.Term) {`,
+		replacement: `true {`,
+	},
+	{
+		name: "P1 a follower commits entries that its leader has not compared", test: "TestFollowerCommitsOnlyEntriesThatTheLeaderHasCompared",
+		original:    `min(request.Commit, response.Index)`,
+		replacement: `min(request.Commit, n.log.lastIndex)`,
+	},
+	{
+		name: "P10 a leader proposes two membership changes at once", test: libraryComparison,
+		original:    `if n.membershipIndex > n.log.applied {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "P10 a voter campaigns under an outdated membership", test: libraryComparison,
+		original:    `if !n.isLeader() && !n.log.hasUnappliedMembershipChange() {`,
+		replacement: `if !n.isLeader() {`,
+	},
+}
