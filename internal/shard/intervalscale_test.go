@@ -23,36 +23,6 @@ var shardZeroKey = func() string {
 	}
 }()
 
-func TestDecisionIsDeferredUntilSomethingNeedsIt(t *testing.T) {
-	for name, trigger := range map[string]func(c *testCluster){
-		"a read": func(c *testCluster) { c.requireValue(shardZeroKey, "") },
-		"a vote": func(c *testCluster) { c.commit(newPut(shardZeroKey+"other", "1")) },
-		"the deadline": func(c *testCluster) {
-			c.isSequencerDown = true
-			c.advance(timing.IdleCloseInterval)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newClusterWithShards(t, 1, scaledShardCount)
-			prepare := c.newCrossShardPrepare(newPut(shardZeroKey, "1"))
-			c.requireVote(c.requestVote(prepare), prepared, noFailure)
-			c.decide(prepare, 0)
-			c.requireVote(c.requestVote(newQuery(prepare)), prepared, noFailure)
-			trigger(c)
-			c.requireVote(c.requestVote(newQuery(prepare)), aborted, noFailure)
-		})
-	}
-}
-
-func TestDecisionThatHoldsTheCutBackIsNotDeferred(t *testing.T) {
-	c := newClusterWithShards(t, 1, scaledShardCount)
-	prepare := c.newCrossShardPrepare(newPut(shardZeroKey, "1"))
-	vote := c.requireVote(c.requestVote(prepare), prepared, noFailure)
-	c.advance(timing.IdleCloseInterval)
-	c.decide(prepare, vote)
-	c.requireVote(c.requestVote(newQuery(prepare)), committed, noFailure)
-}
-
 func TestWorkerWithManyLeadersSendsFewerMessagesPerShard(t *testing.T) {
 	countMessages := func(shardCount int) (raftCount, ackCount int) {
 		c := newClusterWithShards(t, 1, shardCount)

@@ -16,21 +16,29 @@ const (
 	maxPipelineDepth   = 8
 )
 
+// A decision that a request has had to wait for stops the deferral of this many others, so a workload that
+// reads its cross-shard writes at once pays a further round of replication for only 1% of them.
+const undeferredCountPerWait = 100
+
 // deferral marks the start of a leader's entry that has only decisions for which nothing waits.
 type deferral struct {
 	byteCount int
 	deadline  time.Duration
+	// undeferredCount is the number of decisions until the next one may be deferred.
+	undeferredCount int
 }
 
-// appendDecision lets the decision of t share the entry of the next vote or close record, if the worker has too many shards to fill their entries.
+// appendDecision lets the decision of t share the entry of the next vote or close record. No client waits for it.
 func (l *primaryLeader) appendDecision(t *transaction, commitTimestamp kv.Timestamp) {
-	// An undecided vote at or below the closed timestamp holds the site's cut back.
-	mayDefer := l.site.intervalScale > 1 && t.vote > l.closing.closed && t.request != nil && t.request.LockOwner == 0 && l.entry.Len() == l.deferral.byteCount
-	if l.entry.Len() == 0 {
-		l.deferral.deadline = l.env.Now() + timing.IdleCloseInterval
+	d := &l.deferral
+	// An undecided vote at or below the closed timestamp holds the site's cut back, and the retry of an abort needs its locks.
+	isAwaited := t.vote <= l.closing.closed || commitTimestamp == 0 || t.request == nil || t.request.LockOwner != 0
+	mayDefer := !isAwaited && d.undeferredCount == 0 && l.entry.Len() == d.byteCount
+	if d.undeferredCount = max(d.undeferredCount-1, 0); l.entry.Len() == 0 {
+		d.deadline = l.env.Now() + timing.IdleCloseInterval
 	}
 	if l.appendRecords().AddDecision(t.id, commitTimestamp); mayDefer {
-		l.deferral.byteCount = l.entry.Len()
+		d.byteCount = l.entry.Len()
 	}
 }
 
@@ -60,7 +68,11 @@ func (l *leader) proposeEntry() bool {
 
 // finishProposal follows a successful proposeEntry.
 func (l *primaryLeader) finishProposal() {
-	l.deferral = deferral{}
+	if d := &l.deferral; d.byteCount > 0 {
+		if d.byteCount = 0; l.waiters.count > 0 {
+			d.undeferredCount = undeferredCountPerWait
+		}
+	}
 	for _, t := range l.unproposed {
 		l.env.RecordStage(stagetime.Proposal, t.stageStart)
 		t.stageStart = l.proposalTime

@@ -3,9 +3,11 @@ package shard_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -27,4 +29,44 @@ func TestVoteWaitsForAnUnansweredEntryOnlyForOneRoundInterval(t *testing.T) {
 	if c.advance(timing.TickInterval); !isProposed {
 		t.Fatal("the vote still waits for the unanswered entry")
 	}
+}
+
+// prepareAndCommit decides a cross-shard write of key, and returns a query for its state.
+func (c *testCluster) prepareAndCommit(key string, delay time.Duration) *wire.Query {
+	prepare := c.newCrossShardPrepare(newPut(key, "1"))
+	vote := c.requireVote(c.requestVote(prepare), prepared, noFailure)
+	c.advance(delay)
+	c.decide(prepare, vote)
+	return newQuery(prepare)
+}
+
+func TestDecisionIsDeferredUntilSomethingNeedsIt(t *testing.T) {
+	for name, trigger := range map[string]func(c *testCluster){
+		"a write of its key": func(c *testCluster) { c.commit(newAdd("key", kv.Operand{Amount: 1, Maximum: 2})) },
+		"a vote":             func(c *testCluster) { c.commit(newPut("other", "1")) },
+		"the deadline": func(c *testCluster) {
+			c.isSequencerDown = true
+			c.advance(timing.IdleCloseInterval)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			query := c.prepareAndCommit("key", 0)
+			c.requireVote(c.requestVote(query), prepared, noFailure)
+			trigger(c)
+			c.requireVote(c.requestVote(query), committed, noFailure)
+		})
+	}
+}
+
+func TestDecisionThatHoldsTheCutBackIsNotDeferred(t *testing.T) {
+	c := newCluster(t, 1)
+	c.requireVote(c.requestVote(c.prepareAndCommit("key", timing.IdleCloseInterval)), committed, noFailure)
+}
+
+func TestWaitForDeferredDecisionSuspendsDeferral(t *testing.T) {
+	c := newCluster(t, 1)
+	c.prepareAndCommit("key", 0)
+	c.commit(newAdd("key", kv.Operand{Amount: 1, Maximum: 2}))
+	c.requireVote(c.requestVote(c.prepareAndCommit("other", 0)), committed, noFailure)
 }
