@@ -32,6 +32,9 @@ func (s *replicaState) ListMembers() Members { return s.members.listAnnounced() 
 
 func (m *memberSet) listAnnounced() (members Members) {
 	membership := m.getAnnouncedMembership()
+	voterCount := len(membership.Voters)
+	nodes := make([]uint32, 2*voterCount)
+	members.Voters, members.CurrentVoters = nodes[:0:voterCount], nodes[voterCount:voterCount]
 	for _, voter := range membership.Voters {
 		node := uint32(kv.NodeOfReplica(voter))
 		members.Voters = append(members.Voters, node)

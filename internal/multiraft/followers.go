@@ -10,6 +10,9 @@ import (
 // maxUnansweredHeartbeats detects a follower that has lost its replica while its node is alive.
 const maxUnansweredHeartbeats = 10
 
+// usualFollowerCount is the capacity of temporary lists, which then need no allocation.
+const usualFollowerCount = 8
+
 // followerTracker is what a leader has learned from its followers in the current term.
 type followerTracker struct {
 	// heartbeatCount numbers the heartbeats.
@@ -61,7 +64,7 @@ func (t *followerTracker) invalidateAll() {
 // recordHeartbeat counts a heartbeat, at which the logs of caughtUp are current.
 func (t *followerTracker) recordHeartbeat(now time.Duration, caughtUp []uint64) {
 	t.heartbeatCount++
-	var synchronized []synchronizedFollower
+	synchronized := make([]synchronizedFollower, 0, usualFollowerCount)
 	for _, id := range caughtUp {
 		if !t.responses[id].isCurrent || t.isSilent(id) {
 			continue
@@ -72,7 +75,7 @@ func (t *followerTracker) recordHeartbeat(now time.Duration, caughtUp []uint64) 
 		}
 		synchronized = append(synchronized, follower)
 	}
-	t.synchronized = synchronized
+	t.synchronized = append(t.synchronized[:0], synchronized...)
 }
 
 func (t *followerTracker) isSilent(follower uint64) bool {

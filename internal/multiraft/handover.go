@@ -42,6 +42,7 @@ func (s *Supervisor) ShedLeadership(reason ShedReason) bool {
 	if !s.IsLeading() || !s.members.startShedding(reason) {
 		return false
 	}
+	s.site.requestSweep()
 	s.leader.sheddingTime = s.env.Now() + loadReportBatchCount*s.leader.heartbeatDelay.Truncate(timing.RaftHeartbeatInterval)
 	return true
 }

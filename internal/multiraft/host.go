@@ -22,7 +22,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
@@ -36,7 +35,9 @@ type Host struct {
 	log  wal.Log
 	site siteView
 
-	replicas  []*Replica // in the order in which they were opened
+	replicas []*Replica // in the order in which they were opened
+	// active has those of them that were not quiescent after their last tick.
+	active    []*Replica
 	byGroup   map[kv.ShardID]*Replica
 	tickCount int
 	// nextReplicaTick applies at an interval scale above 1.
@@ -81,18 +82,22 @@ func NewHost(env actor.Env, log wal.Log, self kv.NodeID) *Host {
 
 // Receive handles message and returns true if it belongs to the Raft layer.
 func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
+	isRoutine := false
 	switch message := message.(type) {
 	case *wire.Raft:
+		isRoutine = true
 		if r := h.findAddressee(message.Shard, message.To); r != nil && kv.NodeOfReplica(message.From) == from {
 			r.receiveRaft(message)
 		} else if len(h.leaderWaits) > 0 {
 			h.recordOtherLeader(from, message)
 		}
 	case *wire.TermQuery:
+		isRoutine = true
 		if r := h.findAddressee(message.Shard, message.To); r != nil {
 			r.confirmation.answerTermQuery(message)
 		}
 	case *wire.TermConfirmation:
+		isRoutine = true
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil && r.confirmation.receiveTermConfirmation(message) {
 			r.markDirty()
 		}
@@ -131,6 +136,9 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 	default:
 		return false
 	}
+	if !isRoutine {
+		h.site.requestSweep()
+	}
 	if len(h.site.LostNodes) > 0 {
 		h.site.RecordContact(from, h.env.Now())
 	}
@@ -144,30 +152,6 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 		return r
 	}
 	return nil
-}
-
-// Tick drives heartbeats, elections and leader rebalancing.
-func (h *Host) Tick() {
-	h.sampleBacklog()
-	h.tickPostponed()
-	h.loads.tick()
-	h.expireLeaderWaits()
-	now, interval := h.env.Now(), timing.TickInterval*time.Duration(h.intervalScale)
-	if h.hasSkippedTick = h.intervalScale > 1 && now < h.nextReplicaTick; h.hasSkippedTick {
-		return
-	}
-	// All hosts of a node act in the same tick, and share their socket writes.
-	h.nextReplicaTick = now.Truncate(interval) + interval
-	for _, r := range h.replicas {
-		r.applyEffects(r.recovery.Tick(new(r.getView())))
-		r.applyEffects(r.recovery.TickHistoryLease(new(r.getView()), r.hasLiveLeader()))
-		if r.isRaftLeader() {
-			r.tickLeader()
-		} else {
-			r.maybeCampaign()
-			r.joining.maybeRequestJoin()
-		}
-	}
 }
 
 // HasSkippedTick reports whether the interval scale has made the replicas skip the last Tick.
@@ -184,6 +168,7 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 		}
 	}
 	h.site.Liveness = liveness
+	h.site.requestSweep()
 	for _, r := range h.replicas {
 		if r.isRaftLeader() {
 			r.Supervisor.pauseDeadFollowers()
@@ -283,4 +268,7 @@ func (h *Host) CloseReplica(replica *Replica) {
 	delete(h.byGroup, replica.group)
 	h.replicas = slices.DeleteFunc(slices.Clone(h.replicas), func(r *Replica) bool { return r == replica })
 	h.replicaCount, h.hasTermChange = len(h.replicas), true
+	replica.extendHistoryLease()
+	replica.isQuiescent = false
+	h.site.requestSweep()
 }

@@ -15,7 +15,8 @@ import (
 // siteView is what a host knows about the nodes of the deployment.
 type siteView struct {
 	recovery.Site
-	load NodeLoad
+	load  NodeLoad
+	ticks tickSchedule
 	// recordsDiscards means that every binary that may open the log obeys the record of DiscardLog.
 	recordsDiscards bool
 }

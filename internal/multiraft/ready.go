@@ -152,6 +152,7 @@ func (r *Replica) applyMembershipChange(entry wal.Entry) {
 		r.members.startAnnouncement()
 	}
 	r.applied.Voters, r.applied.Learners = r.raft.ApplyMembershipChange(change)
+	r.site.requestSweep()
 	r.refreshStatus()
 	// A restart must not bring back a voter that has deleted its replica since.
 	r.shared.batch.addWrite(r, pendingWrite{commitsMembership: true})

@@ -80,6 +80,9 @@ func (s *replicaState) getView() recovery.View {
 }
 
 func (r *Replica) applyEffects(effects recovery.Effects) {
+	if r.isQuiescent && !r.recovery.IsChecked() {
+		r.site.requestSweep()
+	}
 	if r.MayAnswer() != r.couldAnswer {
 		r.couldAnswer, r.shared.hasTermChange = r.MayAnswer(), true
 	}
@@ -130,6 +133,7 @@ func (s *replicaState) MayHoldOtherHistory() bool { return s.recovery.MayHoldOth
 
 // GetHistoryLease is recovery.Machine.GetHistoryLease.
 func (s *replicaState) GetHistoryLease() (isValid bool, renewedAt time.Duration) {
+	s.extendHistoryLease()
 	return s.recovery.GetHistoryLease(s.env.Now())
 }
 

@@ -128,6 +128,7 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 	h.replicas, h.replicaCount = append(h.replicas, r), h.replicaCount+1
 	h.byGroup[group], h.hasTermChange, r.couldAnswer = r, true, r.MayAnswer()
 	delete(h.abandoned, group)
+	h.site.requestSweep()
 	r.markDirty()
 	return r, nil
 }
@@ -188,6 +189,7 @@ func (r *Replica) refreshStatus() {
 	if r.status = r.raft.GetStatus(); r.status == previous {
 		return
 	}
+	r.site.requestSweep()
 	if r.Term() != previous.Term {
 		r.shared.hasTermChange = true
 		r.election.recordTermChange(previous)
@@ -221,6 +223,7 @@ func (r *Replica) updateLeading() {
 func (r *Replica) setLeading(leading bool) {
 	if r.isLeading != leading {
 		r.isLeading = leading
+		r.site.requestSweep()
 		r.confirmation.rounds.abandon()
 		r.machine.SetLeading(leading)
 	}

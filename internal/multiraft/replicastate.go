@@ -56,6 +56,8 @@ type replicaState struct {
 	// lastLeaderContact is the time of the latest append or heartbeat.
 	lastLeaderContact time.Duration
 	isClosed          bool
+	// isQuiescent is the result of mayQuiesce after the last tick.
+	isQuiescent bool
 }
 
 // ID returns the replica's Raft ID.
@@ -107,12 +109,18 @@ func (s *replicaState) UnappliedCount() int { return int(s.last.Index - s.applie
 func (s *replicaState) LastIndex() uint64 { return s.last.Index }
 
 // SetPlacement sets the order in which nodes are preferred as the leader.
-func (s *replicaState) SetPlacement(nodes []uint32) { s.members.placement = nodes }
+func (s *replicaState) SetPlacement(nodes []uint32) {
+	s.members.placement = nodes
+	s.site.requestSweep()
+}
 
 // MarkStateLost declares that the state machine cannot follow the log until the
 // replica is opened again. It still votes, but never counts as synchronized, so
 // it is not promoted and no other replica is removed in its favor.
-func (s *replicaState) MarkStateLost() { s.members.lacksState = true }
+func (s *replicaState) MarkStateLost() {
+	s.members.lacksState = true
+	s.site.requestSweep()
+}
 
 // recordWrite takes the state and the last entry from write.
 func (s *replicaState) recordWrite(write *consensus.Write) {

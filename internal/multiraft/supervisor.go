@@ -97,7 +97,6 @@ func (s *Supervisor) selectUnplacedNodes() []kv.NodeID {
 
 // updateSynchronized counts a follower as caught up if it has what was applied one heartbeat ago.
 func (s *Supervisor) updateSynchronized() {
-	const usualFollowerCount = 8
 	followers, caughtUp := s.raft.ListFollowers(), make([]uint64, 0, usualFollowerCount)
 	for _, follower := range followers {
 		if follower.State == tracker.StateReplicate && follower.Match >= s.leader.previousApplied && !s.site.IsOnDeadNode(follower.ID) {

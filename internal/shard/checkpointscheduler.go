@@ -14,6 +14,7 @@ type checkpointScheduler struct {
 	budgets *budgets
 	// nextCheckpoint is the earliest start of any replica's next checkpoint.
 	nextCheckpoint time.Duration
+	lastCall       time.Duration
 }
 
 // startDueCheckpoints starts the checkpoints that are due, the longest waiting
@@ -25,6 +26,8 @@ func (s *checkpointScheduler) startDueCheckpoints(replicas []*replica, now time.
 		timestamp kv.Timestamp
 	}
 	var due []candidate
+	previousCall := max(s.lastCall, now-timing.MaxIntervalScale*timing.WorkerMaintenanceInterval)
+	s.lastCall = now
 	runningCount := 0
 	for _, r := range replicas {
 		if r.checkpoints.isRunning {
@@ -44,7 +47,7 @@ func (s *checkpointScheduler) startDueCheckpoints(replicas []*replica, now time.
 		spacing := c.getSpan() * 3 / 4 / time.Duration(len(replicas))
 		c.startCheckpoint(c.timestamp)
 		runningCount++
-		s.nextCheckpoint = max(s.nextCheckpoint, now-timing.WorkerMaintenanceInterval) + spacing
+		s.nextCheckpoint = max(s.nextCheckpoint, previousCall) + spacing
 	}
 }
 

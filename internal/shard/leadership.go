@@ -21,7 +21,7 @@ func (r *replica) SetLeading(leading bool) {
 	if r.leader != nil {
 		r.leader.hasEnded = true
 	}
-	r.leadership, r.shared.areLeadersOutdated = leadership{}, true
+	r.leadership, r.shared.areLeadersOutdated, r.shared.hasFollowerWork = leadership{}, true, true
 	if !leading {
 		return
 	}

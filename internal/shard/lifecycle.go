@@ -23,8 +23,8 @@ type replicaSet struct {
 	// running is replaced by a copy when a replica leaves it, so a loop over it may close replicas.
 	running []*replica
 	byShard map[kv.ShardID]*replica
-	// leaders caches the result of listLeaders.
-	leaders []*replica
+	// These cache the results of listLeaders and listStandbyReplicas.
+	leaders, standbyReplicas []*replica
 	// changing has the shards whose replica is being created, reopened or deleted.
 	// closing has those of their replicas that still wait for background jobs.
 	changing map[kv.ShardID]bool
@@ -49,11 +49,22 @@ func (s *replicaSet) setRunning(replicas []*replica) {
 
 // listLeaders returns the running replicas that lead. A later call does not modify the result.
 func (s *replicaSet) listLeaders() []*replica {
+	s.updateLists()
+	return s.leaders
+}
+
+// listStandbyReplicas is listLeaders for the replicas whose applied role is that of a standby.
+func (s *replicaSet) listStandbyReplicas() []*replica {
+	s.updateLists()
+	return s.standbyReplicas
+}
+
+func (s *replicaSet) updateLists() {
 	if s.areLeadersOutdated {
 		s.leaders = slices.DeleteFunc(slices.Clone(s.running), func(r *replica) bool { return r.leader == nil })
+		s.standbyReplicas = slices.DeleteFunc(slices.Clone(s.running), func(r *replica) bool { return !r.state.Mode().Role.IsStandby() })
 		s.areLeadersOutdated = false
 	}
-	return s.leaders
 }
 
 // receive passes a request to the replica of its shard, or rejects it.

@@ -72,6 +72,7 @@ func newReplica(shared *resources, shard kv.ShardID, store *storage.Store, state
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(index uint64, data []byte) {
+	r.shared.maintenance.appliedBytes += len(data)
 	var observer shardstate.Observer
 	if r.primary != nil {
 		observer = &r.primary.transactions
@@ -85,6 +86,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 	}
 	if r.state.GetStaleness() != staleness {
 		r.shared.reporter.isDue = true
+		r.shared.maintenance.expedite()
 		r.imports.invalidateBase(index, r.standby)
 	}
 	if mode := r.state.Mode(); mode != previous {
@@ -98,7 +100,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 }
 
 func (r *replica) changeMode(previous, mode *wire.Mode) {
-	r.shared.reporter.isDue = true
+	r.shared.reporter.isDue, r.shared.areLeadersOutdated = true, true
 	if mode.Timeline == previous.Timeline {
 		r.followSiteState()
 		return
@@ -196,6 +198,7 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	if r.leader == nil || !r.raft.IsLeading() {
 		if decision, isDecision := message.(*wire.Decide); isDecision {
 			r.strayDecisions.add(decision, r.env.Now())
+			r.shared.hasFollowerWork = true
 		}
 		return false
 	}

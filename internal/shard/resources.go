@@ -19,8 +19,11 @@ type resources struct {
 	budgets budgets
 	flushes flushQueue
 	polled  polledReplicas
-	// areLeadersOutdated is set when the result of replicaSet.listLeaders may have changed.
+	// areLeadersOutdated is set when the result of replicaSet.listLeaders or listStandbyReplicas may have changed.
 	areLeadersOutdated bool
+	// hasFollowerWork makes the next tick visit all replicas, and not only the leaders.
+	hasFollowerWork bool
+	maintenance     maintenanceSchedule
 
 	epochs    epochSource
 	reporter  reporter

@@ -19,7 +19,7 @@ func (w *Worker) applyBacklogs() {
 	}
 	w.isApplyDue = false
 	hasMore := false
-	for _, r := range w.replicas.running {
+	for _, r := range w.replicas.listStandbyReplicas() {
 		hasMore = r.applyUpToCut() || hasMore
 	}
 	if hasMore {

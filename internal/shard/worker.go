@@ -33,7 +33,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/loadmeter"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/shard/outagelog"
@@ -91,7 +90,6 @@ type Worker struct {
 	takeovers   takeoverPacer
 	fullness    fullnessTimer
 	loadHistory loadmeter.History
-	maintenance time.Duration // when it is next due
 	// nextRollbackFloors is when reportRollbackFloors is next due.
 	nextRollbackFloors time.Duration
 }
@@ -156,7 +154,7 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.SiteState:
 		w.setSiteState(message)
 	case *wire.SiteProgress:
-		w.site.progress, w.isApplyDue = message, true
+		w.site.progress, w.isApplyDue = message, w.isApplyDue || message.Cut != w.site.progress.Cut
 	case *wire.Liveness:
 		w.setLiveness(message)
 	case *wire.StateConfirmed:
@@ -201,6 +199,7 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 
 func (w *Worker) setSiteState(site *wire.SiteState) {
 	w.site.setState(site)
+	w.maintenance.expedite()
 	w.scratch.Version = wire.ToDeploymentVersion(site.DeploymentVersion)
 	w.host.SetSiteState(site)
 	w.updateInitialHold()
@@ -219,6 +218,7 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 	})
 	w.reporter.announceLeaders(w.replicas.running, returned)
 	w.host.SetLiveness(liveness)
+	w.maintenance.expedite()
 	w.pins.isWithdrawn = liveness.Withdrawn
 	w.site.hasUncheckedRestore = liveness.HasUncheckedRestore
 	for _, r := range w.replicas.running {
@@ -236,16 +236,20 @@ func (w *Worker) Tick() {
 	}
 	w.tickOutageLogs()
 	w.epochs.maybeRequestEpoch()
-	if now := w.env.Now(); now >= w.maintenance {
-		w.maintenance = now.Truncate(timing.WorkerMaintenanceInterval) + timing.WorkerMaintenanceInterval
-		w.runMaintenance()
-	}
+	w.maybeRunMaintenance()
 }
 
 func (w *Worker) tickReplicas() {
-	w.measureBorrowedBacklog()
-	for _, r := range w.replicas.running {
+	if len(w.replicas.listStandbyReplicas()) > 0 {
+		w.measureBorrowedBacklog()
+	}
+	replicas := w.replicas.listLeaders()
+	if w.hasFollowerWork {
+		replicas, w.hasFollowerWork = w.replicas.running, false
+	}
+	for _, r := range replicas {
 		r.forwardStrayDecisions()
+		w.hasFollowerWork = w.hasFollowerWork || len(r.strayDecisions.messages) > 0 || r.imports.replacement != nil
 		if r.imports.replacement != nil {
 			r.imports.tickReplacement()
 		} else if r.leader != nil {
@@ -253,50 +257,6 @@ func (w *Worker) tickReplicas() {
 		}
 	}
 	w.reporter.isDue, w.isApplyDue = true, true
-}
-
-func (w *Worker) runMaintenance() {
-	w.measureUsage()
-	w.updateIntervalScale()
-	w.updateAppender()
-	w.reporter.setCapacity(w.budgets.getCapacity())
-	w.takeovers.prepareSuccessors(w.replicas.running)
-	w.divideRowCache()
-	w.maintainPins()
-	w.takeovers.paceTakeovers(w.replicas.running, w.env.Now())
-	w.slowReads.removeExpired(w.env.Now())
-	for _, r := range w.replicas.running {
-		w.replicas.tickCatchUp(r)
-		if !w.site.isProcessUnchecked() {
-			r.checkedTimestamp = r.state.Applied()
-		}
-		progress := r.getProgress()
-		r.state.DiscardIdleWallTimes(kv.Timestamp(progress.GetLastCommit()), kv.Timestamp(progress.GetWatermark()))
-		if r.leader != nil {
-			r.leader.maybeRaiseGCThreshold(&r.history)
-			r.leader.maybeAdoptFormation()
-		}
-	}
-	w.checkpoints.startDueCheckpoints(w.replicas.running, w.env.Now())
-	for _, r := range w.replicas.running {
-		if r.exports.diverged == nil {
-			r.maybeShrinkArchive()
-		}
-	}
-	w.reportRollbackFloors()
-	w.replicas.deleteRemovedReplicas()
-	w.replicas.tickDivergedExports()
-	w.replicas.recoverLostQuorums(w.isStateConfirmed)
-	w.replicas.recheckEvacuatedReplicas()
-}
-
-// updateAppender makes all entries pass admitAppend while memory is short.
-func (w *Worker) updateAppender() {
-	if w.budgets.isNearlyFull() {
-		w.host.SetAppender(nil)
-	} else {
-		w.host.SetAppender(w.config.Appender)
-	}
 }
 
 // Flush implements actor.Actor.

@@ -73,6 +73,14 @@ func (m *Machine) TickHistoryLease(v *View, hasLiveLeader bool) (effects Effects
 	return effects
 }
 
+// ExtendHistoryLease stands for the calls of TickHistoryLease up to lastTick that the replica has omitted. Each of them must have renewed the lease.
+func (m *Machine) ExtendHistoryLease(lastTick time.Duration) {
+	if l := &m.lease; lastTick > l.lastTick {
+		l.lastTick = lastTick
+		l.renew(lastTick)
+	}
+}
+
 func (l *historyLease) recordReport(v *View, from kv.NodeID, report *wire.LogReport) {
 	if l.nonce == 0 || report.Nonce != l.nonce || !report.HasEntry || l.isPollExpired(v) {
 		return

@@ -82,6 +82,9 @@ func NewMachine(v *View, isSuspect bool, random func() uint64) *Machine {
 // MayAnswer reports whether the replica may vouch for its term.
 func (m *Machine) MayAnswer() bool { return m.claim == nil && (m.check == nil || m.check.hasReports) }
 
+// IsChecked reports whether the log is known to be current, so that Tick has nothing to do.
+func (m *Machine) IsChecked() bool { return m.claim == nil && m.check == nil }
+
 // IsSuspect reports whether the disk is marked as suspect and the replica has not caught up since.
 func (m *Machine) IsSuspect() bool { return m.check != nil && m.check.isSuspect }
 

@@ -202,6 +202,9 @@ func (s *Sender) reportTruncation() {
 // findBatchEnd keeps the commits of a late batch within maxBatchSpan of its wall time, which an earlier release takes for theirs.
 func (s *Sender) findBatchEnd() kv.Timestamp {
 	resolved := min(s.source.ResolvedTimestamp(), s.limit)
+	if s.source.GetWallTime(resolved) <= s.source.GetWallTime(s.sent+1)+int64(maxBatchSpan) {
+		return resolved
+	}
 	for first := range s.source.ListCommits(s.sent, resolved) {
 		latest := s.source.GetWallTime(first.Timestamp) + int64(maxBatchSpan)
 		if s.source.GetWallTime(resolved) <= latest {

@@ -71,10 +71,16 @@ func (w *wallTimeIndex) truncateWallTimes(end kv.Timestamp) {
 // findWallTimeIndex returns the index of the first sample at or above
 // timestamp, or of the last sample. It returns -1 if there are none.
 func (w *wallTimeIndex) findWallTimeIndex(timestamp kv.Timestamp) int {
-	index, _ := slices.BinarySearchFunc(w.wallTimes, timestamp, func(sample wallTimeSample, target kv.Timestamp) int {
+	// Most searches are for the newest samples, and the older ones have left the CPU cache.
+	const recentCount = 4
+	first := max(len(w.wallTimes)-recentCount, 0)
+	if first > 0 && w.wallTimes[first].timestamp >= timestamp {
+		first = 0
+	}
+	index, _ := slices.BinarySearchFunc(w.wallTimes[first:], timestamp, func(sample wallTimeSample, target kv.Timestamp) int {
 		return cmp.Compare(sample.timestamp, target)
 	})
-	return min(index, len(w.wallTimes)-1)
+	return min(first+index, len(w.wallTimes)-1)
 }
 
 // GetEarliestWallTime returns a wall time before which no commit above timestamp was made, or zero.

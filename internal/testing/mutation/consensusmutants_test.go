@@ -4,8 +4,13 @@ func init() { mutants = append(mutants, consensusMutants...) }
 
 const libraryComparison = "TestNodeMatchesLibraryOnRandomSchedules"
 
-// consensusMutants each break a rule of Raft's log replication.
+// consensusMutants each break a rule of Raft's log replication, or of quiescent replicas.
 var consensusMutants = []mutant{
+	{
+		name: "H11 a quiescent replica ignores the failure detector", test: "TestLatePeersEndTheRenewalsOfAQuiescentReplicaAtOnce",
+		original:    `h.site.Liveness = liveness h.site.requestSweep()`,
+		replacement: `h.site.Liveness = liveness`,
+	},
 	{
 		name: "P1 a leader counts its unsynced entries", test: libraryComparison,
 		original:    `usualVoterCount), n.log.durable)`,
@@ -22,7 +27,7 @@ var consensusMutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "P1 the write of a replaced entry counts as durable", test: libraryComparison,
+		name: "P1 the write of a replaced entry counts as durable", test: "TestWriteOfReplacedEntryDoesNotMakeItsReplacementDurable",
 		original:    `receipt.truncationCount != l.truncationCount ||`,
 		replacement: ``,
 	},
