@@ -224,6 +224,7 @@ func (s *server) createRuntime() {
 		settings.Authenticator = s.credentials
 	}
 	s.transport = transport.New(settings, s.runtime)
+	s.runtime.SetSockets(s.transport)
 	for _, peer := range s.deployment.Nodes {
 		if peer.ID != s.self.ID {
 			s.transport.SetPeer(peer.ID, peer.PeerAddressFrom(s.self.Site), peer.Site != s.self.Site)

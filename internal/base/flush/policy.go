@@ -24,6 +24,8 @@ const (
 	intervalPerNode = 100 * time.Microsecond
 	// intervalStep keeps the interval, and so the times of aligned flushes, from changing with every sample.
 	intervalStep = minBusyInterval / 4
+	// minPassBatch is the Intervals.Batch from which a node runs in passes. A timer cannot keep much shorter intervals.
+	minPassBatch = 3 * intervalStep / 2
 	// syncsPerProposal relates GetProposal to GetLogSync. See journal/thread-preemption.md.
 	syncsPerProposal = 3
 	// standbyLogSyncInterval adds to the lag. No client waits for a standby's log, whose batches arrive from all shards' leaders.
@@ -48,6 +50,14 @@ type Intervals struct {
 	FetchesShareWrites bool
 	// IsStandby means that the node's site follows the primary.
 	IsStandby bool
+}
+
+// GetPass returns the interval of a busy node's passes, which replace Write and Batch. It is zero at a lower load.
+func (intervals Intervals) GetPass() time.Duration {
+	if intervals.Batch < minPassBatch {
+		return 0
+	}
+	return intervals.Write
 }
 
 // GetRound returns the age at which an unanswered epoch fetch no longer holds back the next one.

@@ -37,7 +37,10 @@ type Loop struct {
 	postedLocal  *router
 	postedRemote Outbox
 
-	// The remaining fields belong to the loop's goroutine.
+	// The remaining fields belong to the holder of runMutex, which is the loop's goroutine or a pass.
+	runMutex   sync.Mutex
+	target     actor.Actor
+	taken      mail
 	now        time.Duration
 	local      *router
 	remote     Outbox
@@ -52,25 +55,52 @@ func newLoop(r *Runtime, id actor.ID) *Loop {
 	return &Loop{id: id, runtime: r, mailbox: newMailbox(r.Now), local: newRouter(r), postedLocal: newRouter(r), stages: newStageRecorder(id, &r.Stages)}
 }
 
-func (l *Loop) run(target actor.Actor) {
-	var taken mail
-	for {
-		var open bool
-		if taken, open = l.mailbox.take(taken); !open {
+// run serves the mailbox while no passes do.
+func (l *Loop) run() {
+	for l.mailbox.waitForMail() {
+		time.Sleep(l.runPacedBatches())
+	}
+}
+
+// runPacedBatches returns the time for which the next events should collect.
+func (l *Loop) runPacedBatches() time.Duration {
+	l.runMutex.Lock()
+	defer l.runMutex.Unlock()
+	l.runAvailable()
+	return l.planNextBatch(l.getBatchInterval())
+}
+
+// Poll implements pass.Task. A loop that its load keeps busy for whole intervals does not wait for the next pass.
+func (l *Loop) Poll() {
+	if !l.runMutex.TryLock() {
+		return
+	}
+	defer l.runMutex.Unlock()
+	interval := l.GetFlushIntervals().GetPass()
+	for l.runAvailable() {
+		l.stages.pacingStart, l.stages.pacingEnd = l.runtime.Now(), l.now+interval
+		if l.stages.pacingStart < l.stages.pacingEnd || interval == 0 {
 			return
 		}
-		l.stages.recordArrivals(taken.arrivals, l.runtime.Now())
-		remaining := taken.events
-		for len(remaining) > maxBatchEvents {
-			l.runBatch(target, remaining[:maxBatchEvents], false)
-			remaining = remaining[maxBatchEvents:]
-		}
-		l.runBatch(target, remaining, taken.tickDue)
-		clear(taken.events)
-		l.pollDisk()
-		l.waitForNextBatch()
-		l.pollDisk()
 	}
+}
+
+// runAvailable delivers the mailbox's content, and returns false if it has none.
+func (l *Loop) runAvailable() bool {
+	l.pollDisk()
+	if !l.mailbox.take(&l.taken) {
+		return false
+	}
+	l.stages.recordArrivals(l.taken.arrivals, l.runtime.Now())
+	remaining := l.taken.events
+	for len(remaining) > maxBatchEvents {
+		l.runBatch(l.target, remaining[:maxBatchEvents], false)
+		remaining = remaining[maxBatchEvents:]
+	}
+	l.runBatch(l.target, remaining, l.taken.tickDue)
+	clear(l.taken.events)
+	l.pollDisk()
+	return true
 }
 
 func (l *Loop) pollDisk() {

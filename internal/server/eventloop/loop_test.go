@@ -222,7 +222,7 @@ func TestBatchesAreSpacedOutOnlyUnderLoad(t *testing.T) {
 	runNode(t, func(t *testing.T, n *testNode) {
 		// countBatches offers requestRate for a second, and returns a worker's batches in the next one.
 		countBatches := func(requestRate int) uint64 {
-			const stepsPerSecond = 4000
+			const stepsPerSecond = 5000
 			loop := n.GetLoop(actor.FirstWorker)
 			for step := range 2 * stepsPerSecond {
 				if step == stepsPerSecond {
@@ -234,11 +234,14 @@ func TestBatchesAreSpacedOutOnlyUnderLoad(t *testing.T) {
 			}
 			return loop.Stats.BatchCount.Load()
 		}
-		if count, expected := countBatches(40_000), uint64(2000); count < expected-1 || count > expected+1 {
-			t.Errorf("%d batches per second under load, expected %d", count, expected)
+		// The lower rate paces the loop's own goroutine, and the higher one runs it in passes.
+		for requestRate, expected := range map[int]uint64{15_000: 4000, 40_000: 1000} {
+			if count := countBatches(requestRate); count < expected-1 || count > expected+1 {
+				t.Errorf("%d batches per second at %d requests per second, expected %d", count, requestRate, expected)
+			}
 		}
-		if count := countBatches(0); count < 4000 {
-			t.Errorf("%d batches for 4000 events without load, expected one each", count)
+		if count := countBatches(0); count < 5000 {
+			t.Errorf("%d batches for 5000 events without load, expected one each", count)
 		}
 	})
 }

@@ -55,6 +55,8 @@ type mailbox struct {
 	mail
 	byteCount int
 	closed    bool
+	// isPolled means that passes take the events, so nothing wakes waitForMail.
+	isPolled bool
 }
 
 func newMailbox(getTime func() time.Duration) *mailbox {
@@ -78,11 +80,11 @@ func (m *mailbox) put(policy overflowPolicy, byteCount int, events ...event) {
 		m.mutex.Unlock()
 		return
 	}
-	wasEmpty := len(m.events) == 0
+	needsSignal := len(m.events) == 0 && !m.isPolled
 	m.events, m.arrivals = append(m.events, events...), append(m.arrivals, arrival{now, len(events)})
 	m.byteCount += byteCount
 	m.mutex.Unlock()
-	if wasEmpty {
+	if needsSignal {
 		m.notEmpty.Signal()
 	}
 }
@@ -90,21 +92,42 @@ func (m *mailbox) put(policy overflowPolicy, byteCount int, events ...event) {
 func (m *mailbox) putTick() {
 	m.mutex.Lock()
 	m.tickDue = true
+	needsSignal := !m.isPolled
 	m.mutex.Unlock()
+	if needsSignal {
+		m.notEmpty.Signal()
+	}
+}
+
+func (m *mailbox) setPolled(isPolled bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isPolled = isPolled
 	m.notEmpty.Signal()
 }
 
-// take waits for events or a tick, and reuses the slices of previous. It returns
-// false once the mailbox is closed.
-func (m *mailbox) take(previous mail) (taken mail, open bool) {
+func (m *mail) hasWork() bool { return len(m.events) > 0 || m.tickDue }
+
+// waitForMail waits for events or a tick that no pass will take. It returns false once the mailbox is closed.
+func (m *mailbox) waitForMail() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for len(m.events) == 0 && !m.tickDue && !m.closed {
+	for (m.isPolled || !m.hasWork()) && !m.closed {
 		m.notEmpty.Wait()
 	}
-	taken, m.mail, m.byteCount = m.mail, mail{events: previous.events[:0], arrivals: previous.arrivals[:0]}, 0
+	return !m.closed
+}
+
+// take swaps the content with taken, whose slices it reuses. It returns false if the mailbox is empty or closed.
+func (m *mailbox) take(taken *mail) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.closed || !m.hasWork() {
+		return false
+	}
+	*taken, m.mail, m.byteCount = m.mail, mail{events: taken.events[:0], arrivals: taken.arrivals[:0]}, 0
 	m.notFull.Broadcast()
-	return taken, !m.closed
+	return true
 }
 
 func (m *mailbox) close() {

@@ -51,18 +51,26 @@ func (l *Loop) RecordRoundTrip(duration time.Duration) {
 	p.policy.RecordRoundTrip(duration)
 }
 
-// waitForNextBatch sleeps for what the last batch left of the loop's interval.
-func (l *Loop) waitForNextBatch() {
-	interval := l.GetFlushIntervals().Batch
-	if interval == 0 || l.id == actor.Agent {
+// getBatchInterval applies while the loop runs on its own goroutine.
+func (l *Loop) getBatchInterval() time.Duration {
+	switch interval := l.GetFlushIntervals().Batch; l.id {
+	case actor.Agent:
 		// The agent answers epoch fetches and heartbeats, whose number does not grow with the load.
-		return
-	}
-	if l.id == actor.Gateway {
+		return 0
+	case actor.Gateway:
 		// A request passes the gateway on its way to a worker, and again on its way back.
-		interval /= 2
+		return interval / 2
+	default:
+		return interval
+	}
+}
+
+// planNextBatch returns what the last batch has left of interval.
+func (l *Loop) planNextBatch(interval time.Duration) time.Duration {
+	if interval == 0 {
+		return 0
 	}
 	// Batches start at multiples of the interval, so that the workers run side by side and share their log writes.
 	l.stages.pacingStart, l.stages.pacingEnd = l.runtime.Now(), l.now.Truncate(interval)+interval
-	time.Sleep(l.stages.pacingEnd - l.stages.pacingStart)
+	return l.stages.pacingEnd - l.stages.pacingStart
 }

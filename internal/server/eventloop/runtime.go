@@ -1,5 +1,7 @@
-// Package eventloop runs a node's actors, each on one goroutine, and connects
-// them to each other and to the transport.
+// Package eventloop runs a node's actors, and connects them to each other and to the transport.
+//
+// At light load, each event wakes the goroutine of its actor. A busy node instead runs in passes, each of
+// which reads the sockets, runs the gateway and the workers, and writes the sockets. The agent never does.
 //
 // Invariants:
 //   - A loop never waits for another loop, a socket or a job. Local sends and
@@ -72,6 +74,7 @@ type Runtime struct {
 	pacing        pacing
 	siteNodeCount atomic.Int64
 	interceptor   atomic.Pointer[Interceptor]
+	sockets       Sockets
 }
 
 // New creates a loop for each actor. The loops queue events until Start is called.
@@ -102,11 +105,12 @@ func (r *Runtime) GetLoop(id actor.ID) *Loop { return r.loops[id] }
 // Start runs actors, which are indexed by actor.ID. What their constructors sent
 // is in the mailboxes before any loop runs.
 func (r *Runtime) Start(actors []actor.Actor) {
-	for _, loop := range r.loops {
+	for id, loop := range r.loops {
+		loop.target = actors[id]
 		loop.sendOutput()
 	}
-	for id, loop := range r.loops {
-		r.goroutines.Go(func() { loop.run(actors[id]) })
+	for _, loop := range r.loops {
+		r.goroutines.Go(loop.run)
 	}
 	r.goroutines.Go(r.sendTicks)
 }
@@ -115,11 +119,14 @@ func (r *Runtime) Start(actors []actor.Actor) {
 func (r *Runtime) sendTicks() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	passes := r.newPassControl()
+	defer passes.scheduler.Wait()
 	for {
 		timer.Reset(timing.TickInterval - r.Now()%timing.TickInterval)
 		select {
 		case <-timer.C:
 			r.pacing.update(r.Now(), int(r.siteNodeCount.Load()))
+			passes.setInterval(r.GetFlushIntervals().GetPass())
 			r.maybePublishLoad()
 			for _, loop := range r.loops {
 				loop.mailbox.putTick()

@@ -45,26 +45,43 @@ func decodeFrameLength(header []byte) (length uint32, isCompressed bool) {
 	return length &^ compressedFlag, length&compressedFlag != 0
 }
 
-// frameReader reads frames from a stream.
+// frameReader reads frames from a stream. After a temporary error of source, the next call continues the frame.
 type frameReader struct {
 	source     io.Reader
 	header     [frameHeaderBytes]byte
 	dictionary dictionary
+	// payload is nil until header is complete. filledBytes applies to whichever is being read.
+	payload     []byte
+	filledBytes int
+}
+
+func (r *frameReader) fillBuffer(buffer []byte) error {
+	count, err := io.ReadFull(r.source, buffer[r.filledBytes:])
+	if r.filledBytes += count; err == nil {
+		r.filledBytes = 0
+	}
+	return err
 }
 
 // readPayload returns the next payload in a new buffer, which decoded messages may alias.
 func (r *frameReader) readPayload(maxBytes uint32) ([]byte, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
-		return nil, err
+	if r.payload == nil {
+		if err := r.fillBuffer(r.header[:]); err != nil {
+			return nil, err
+		}
 	}
 	length, isCompressed := decodeFrameLength(r.header[:])
 	if length > maxBytes {
 		return nil, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", errProtocol, length, maxBytes)
 	}
-	payload := make([]byte, length)
-	if _, err := io.ReadFull(r.source, payload); err != nil {
+	if r.payload == nil {
+		r.payload = make([]byte, length)
+	}
+	if err := r.fillBuffer(r.payload); err != nil {
 		return nil, err
 	}
+	payload := r.payload
+	r.payload = nil
 	if isCompressed {
 		var err error
 		if payload, err = r.dictionary.decompressPayload(payload); err != nil {

@@ -19,9 +19,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
+	"github.com/jinhai-freight/plimsoll/internal/sys/rawsocket"
 )
 
 const readBufferBytes = 64 << 10
+
+func wrapSocket(socket net.Conn) *rawsocket.Conn { return rawsocket.Wrap(socket.(*net.TCPConn)) }
 
 // inboundKey identifies a connection across redials.
 type inboundKey struct {
@@ -49,7 +52,7 @@ func (t *Transport) Serve(listener net.Listener) {
 				time.Sleep(timing.AcceptRetryDelay)
 			default:
 				// No slot is ever confirmed, so the newest connection always gets one.
-				if slot := handshakes.Admit(socket); !t.startGoroutine(func() { t.serveSocket(socket, slot, warnings) }) {
+				if slot := handshakes.Admit(socket); !t.startGoroutine(func() { t.serveSocket(wrapSocket(socket), slot, warnings) }) {
 					socket.Close()
 				}
 			}
@@ -70,7 +73,7 @@ func (t *Transport) waitForDelivery() error {
 	}
 }
 
-func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings *rate.Sometimes) {
+func (t *Transport) serveSocket(socket *rawsocket.Conn, slot *connlimit.Slot, warnings *rate.Sometimes) {
 	defer socket.Close()
 	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
 	request, stream, err := t.acceptHandshake(socket)
@@ -100,7 +103,7 @@ func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings 
 	accepted := &session{socket: socket, stream: stream, ended: ended, binaryVersion: binaryVersion}
 	t.registerInbound(key, socket)
 	t.notifyOutbound(key, accepted)
-	end(t.receiveFrames(key, reader, binaryVersion))
+	end(t.receiveFrames(key, socket, reader, binaryVersion))
 	if t.unregisterInbound(key, socket) && !t.mayHaveMoved(key) {
 		t.reportConnectionLost(key.from, key.lane)
 	}
@@ -212,40 +215,4 @@ func (t *Transport) unregisterInbound(key inboundKey, socket net.Conn) bool {
 	}
 	delete(t.inbound, key)
 	return true
-}
-
-// receiveFrames makes one delivery of all frames that are complete in the read buffer.
-func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader, binaryVersion version.Deployment) error {
-	receive := t.handler.NewReceiver()
-	frames := frameReader{source: reader}
-	delivery := Delivery{From: key.from, Lane: key.lane}
-	for {
-		byteCount := 0
-		for hasFrame := true; hasFrame; hasFrame = isFrameBuffered(reader) {
-			length, err := frames.readMessages(&delivery)
-			if err == nil {
-				err = t.checkWitnessKinds(&delivery)
-			}
-			if errors.Is(err, errProtocol) {
-				t.config.Logger.Error("closing a peer connection", "peer", key.from, "error", err)
-			}
-			if err != nil {
-				t.maybeReportDataStall(key.from, key.lane, err)
-				return err
-			}
-			byteCount += length
-		}
-		if deploymentVersion := t.config.Gate.Get(); binaryVersion < deploymentVersion {
-			t.compatibility.recordOutdatedPeer(key.from, binaryVersion, deploymentVersion)
-			delivery.keepArbitrationMessages(binaryVersion)
-		}
-		if !t.isDroppingFrom(key.from) {
-			time.Sleep(t.filter.Load().ReceiveDelay)
-			t.dialForDelivery(delivery)
-			receive(delivery)
-		}
-		t.stats[key.lane].ReceivedBytes.Add(uint64(byteCount))
-		clear(delivery.Messages)
-		delivery.Messages, delivery.Sizes = delivery.Messages[:0], delivery.Sizes[:0]
-	}
 }

@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/flush"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -37,7 +36,7 @@ type outbound struct {
 	index     uint8
 	stats     *Stats
 	start     sync.Once
-	// queueFilled is notified when the queue stops being empty.
+	// queueFilled is notified when the queue stops being empty, unless the passes flush it.
 	queueFilled chan struct{}
 	// urgentFrame ends the wait for the flush interval.
 	urgentFrame chan struct{}
@@ -67,7 +66,7 @@ type session struct {
 	ended context.Context
 	// binaryVersion is the peer's.
 	binaryVersion version.Deployment
-	// These belong to the sending goroutine.
+	// These belong to the frameSender.
 	dictionary   dictionary
 	nextBBRReset time.Time
 }
@@ -124,7 +123,7 @@ func (c *outbound) enqueue(frame []byte) {
 		c.stats.DroppedBytes.Add(uint64(len(frame)))
 	}
 	c.mutex.Unlock()
-	if queuedBytes == 0 {
+	if queuedBytes == 0 && !c.isFlushedByPasses() {
 		c.wake()
 	}
 }
@@ -252,7 +251,7 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 	defer end(nil)
 	c.transport.watchCertificate(ended, stream)
 	c.transport.startGoroutine(func() {
-		end(c.transport.receiveFrames(inboundKey{c.peer.node, c.lane, c.index}, bufio.NewReaderSize(stream, readBufferBytes), binaryVersion))
+		end(c.transport.receiveFrames(inboundKey{c.peer.node, c.lane, c.index}, socket, bufio.NewReaderSize(stream, readBufferBytes), binaryVersion))
 		socket.Close()
 	})
 	if c.peer.profile == &crossSiteProfile {
@@ -299,72 +298,4 @@ func (t *Transport) exchangeHandshake(socket net.Conn, request hello) (stream io
 		err = fmt.Errorf("%w: %s", errRejected, reply.Refusal)
 	}
 	return stream, reply, err
-}
-
-// sendFrames writes a whole chunk with one call, so writes grow with the load.
-func (c *outbound) sendFrames(current *session) error {
-	c.isConnected.Store(true)
-	defer c.isConnected.Store(false)
-	defer c.fallbackBytes.Store(0)
-	defer c.scheduleRedials()
-	var frames frameQueue
-	var spacer flush.Spacer
-	for {
-		if shared := c.findSharedSocket(); shared != nil && shared != current && c.peer.profile.movesSockets {
-			return errMoved
-		}
-		if frames = c.swapQueue(frames.last[:0]); frames.byteCount > 0 {
-			if err := c.writeFrames(current, frames); err != nil {
-				return err
-			}
-		}
-		if cap(frames.last) > maxRetainedBufferBytes {
-			frames.last = nil
-		}
-		select {
-		case <-c.queueFilled:
-		case <-current.ended.Done():
-			return context.Cause(current.ended)
-		}
-		if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
-			spacer.Wait(getIntervals().Write, c.urgentFrame)
-		}
-	}
-}
-
-func (c *outbound) writeFrames(current *session, frames frameQueue) error {
-	if c.peer.profile == &crossSiteProfile && c.lane != wire.BulkLane {
-		if err := current.maybeResetBBR(time.Now()); err != nil {
-			c.stats.DroppedBytes.Add(uint64(frames.byteCount))
-			return err
-		}
-	}
-	for index := range len(frames.full) + 1 {
-		chunk := frames.last
-		if index < len(frames.full) {
-			chunk = frames.full[index]
-		}
-		encoded := chunk
-		if current.binaryVersion < c.transport.config.Gate.Get() {
-			var err error
-			if encoded, err = filterArbitrationFrames(chunk, current.binaryVersion); err != nil {
-				return err
-			}
-		}
-		if c.peer.profile == &crossSiteProfile && len(chunk) <= maxCompressibleBytes && !c.transport.crossSiteLoad.isHeavy() {
-			encoded = current.dictionary.compressFrames(encoded)
-		}
-		if _, err := current.stream.Write(encoded); err != nil {
-			c.stats.DroppedBytes.Add(uint64(frames.byteCount))
-			c.transport.maybeReportDataStall(c.peer.node, c.lane, err)
-			return err
-		}
-		frames.byteCount -= len(chunk)
-		c.stats.WriteCount.Add(1)
-		c.stats.SentBytes.Add(uint64(len(encoded)))
-	}
-	if c.lane == wire.DataLane && c.peer.profile == &sameSiteProfile {
-		c.transport.QueueTimes.Record(time.Since(frames.sampleTime), frames.frameCount)
-	}
-	return nil
 }

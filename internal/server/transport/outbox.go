@@ -80,6 +80,9 @@ func (o *Outbox) Flush() {
 		}
 		if frame.isUrgent {
 			wakeup.Notify(frame.connection.urgentFrame)
+			if frame.connection.isFlushedByPasses() {
+				frame.connection.wake()
+			}
 		}
 		if cap(frame.buffer) <= maxRetainedBufferBytes {
 			o.spareBuffers = append(o.spareBuffers, frame.buffer[:0])

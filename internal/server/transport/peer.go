@@ -2,13 +2,13 @@ package transport
 
 import (
 	"context"
-	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/rawsocket"
 	"github.com/jinhai-freight/plimsoll/internal/sys/tcpdial"
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
@@ -78,13 +78,16 @@ func newPeer(t *Transport, node kv.NodeID, address string, crossSite bool) *peer
 
 // dial tries the address that the node has announced if the configured one fails,
 // because a node that has moved restarts before the others read its new address.
-func (p *peer) dial(ctx context.Context) (net.Conn, error) {
+func (p *peer) dial(ctx context.Context) (*rawsocket.Conn, error) {
 	address := *p.address.Load()
 	socket, err := tcpdial.Dial(ctx, address, p.profile.connectTimeout, nil)
 	if announced := p.announcedAddress.Load(); err != nil && announced != nil && *announced != address {
-		return tcpdial.Dial(ctx, *announced, p.profile.connectTimeout, nil)
+		socket, err = tcpdial.Dial(ctx, *announced, p.profile.connectTimeout, nil)
 	}
-	return socket, err
+	if err != nil {
+		return nil, err
+	}
+	return wrapSocket(socket), nil
 }
 
 // cancelBackoff lets connections that wait to redial do so at once.

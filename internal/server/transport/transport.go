@@ -122,6 +122,7 @@ type Transport struct {
 	witnessScope atomic.Pointer[dialScope]
 
 	compatibility *compatibility
+	polling       pollingState
 
 	mutex   sync.Mutex
 	inbound map[inboundKey]net.Conn
