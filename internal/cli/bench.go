@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
+	"github.com/jinhai-freight/plimsoll/internal/harness/breakdown"
 	"github.com/jinhai-freight/plimsoll/internal/harness/floor"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
@@ -35,6 +36,7 @@ type benchFlags struct {
 	profileDirectory  string
 	measureFloor      bool
 	floorPort         uint16
+	hasBreakdown      bool
 
 	// shape holds the flags that apply only to a cluster that bench starts.
 	shape      *pflag.FlagSet
@@ -89,6 +91,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.IntVar(&f.feedConsumerCount, "feed-consumers", 1, "number of consumers that share the feed")
 	flags.BoolVar(&f.measureFloor, "floor", false, "also report the latency without the database; needs \"plimsoll floor serve\" on the primary's machines")
 	flags.Uint16Var(&f.floorPort, "floor-port", floor.DefaultPort, "`port` for --floor")
+	flags.BoolVar(&f.hasBreakdown, "breakdown", false, "also report the time in each stage of a request, and how each machine has spent its own")
 	flags.StringVar(&f.profileDirectory, "profile-dir", "", "`directory` for CPU and allocation profiles of the window")
 
 	f.shape = newClusterFlagSet(&f.cluster)
@@ -135,6 +138,9 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 	if flags.measureFloor && !a.hasConfigFlag() {
 		return errors.New("--floor needs --dir or --config")
 	}
+	if flags.hasBreakdown && a.hasTarget() && !a.hasConfigFlag() {
+		return errors.New("--breakdown needs --dir or --config beside --endpoints, for the nodes' HTTP addresses")
+	}
 	options := &flags.options
 	options.Workload.Namespace = cmp.Or(options.Workload.Namespace, fmt.Sprintf("b%06x", rand.IntN(1<<24)))
 	if err := options.Workload.Validate(); err != nil {
@@ -156,6 +162,15 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 	if err != nil {
 		return err
 	}
+	var timeBreakdown *breakdown.Report
+	if flags.hasBreakdown {
+		benchmark.Events = append(benchmark.Events, bench.Event{Action: func(ctx context.Context) (err error) {
+			if timeBreakdown, err = breakdown.Measure(ctx, target.config, target.clientConfig, flags.stage.Duration); err != nil {
+				a.reportProgress("--breakdown: %v", err)
+			}
+			return nil
+		}})
+	}
 	options.QueueTimes = &bench.QueueTimes{}
 	clientConfig := target.clientConfig
 	clientConfig.ObserveQueueTime = options.QueueTimes.Observe
@@ -174,7 +189,7 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 	if err != nil {
 		return err
 	}
-	report.Floor, report.IdleFloor = floors.loaded, floors.idle
+	report.Floor, report.IdleFloor, report.Breakdown = floors.loaded, floors.idle, timeBreakdown
 	if err := a.print(report, func(w io.Writer) { fmt.Fprint(w, report) }); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/harness/breakdown"
 	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
 )
 
@@ -98,6 +99,8 @@ type Report struct {
 
 	Trials []Trial     `json:"trials,omitempty"`
 	Feed   *FeedReport `json:"feed,omitempty"`
+
+	Breakdown *breakdown.Report `json:"breakdown,omitempty"`
 }
 
 // NewReport combines the measurement of one stage with the results of Verify.
@@ -248,6 +251,9 @@ func (r Report) String() string {
 	}
 	if r.VerifyError != "" {
 		addLine("  error", "%s", r.VerifyError)
+	}
+	if r.Breakdown != nil {
+		text.WriteString(r.Breakdown.String())
 	}
 	return text.String()
 }

@@ -75,6 +75,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s.collectTransport(c.sources.Transport)
 	s.collectLoops(c.sources.Runtime)
 	s.collectStages(c.sources)
+	s.collectMachine()
 	s.collectBackground(background.GetStats())
 	s.addCounter("held_commits_total", "Prepared commits that fault injection has left undecided.", float64(c.sources.GetHeldCommitCount()))
 	s.collectCertificateExpiry(c.sources.GetCertificateExpiry)
