@@ -69,9 +69,9 @@ func NewScheduler(ctx context.Context, stages []*Stage) *Scheduler {
 
 // SetInterval sets the time between the starts of two passes. Zero stops them. Calls must not overlap.
 func (s *Scheduler) SetInterval(interval time.Duration) {
-	switch previous := time.Duration(s.interval.Swap(int64(interval))); {
-	case interval == previous:
-	case interval == 0:
+	switch previous := time.Duration(s.interval.Swap(int64(interval))); interval {
+	case previous:
+	case 0:
 		s.ticker.Stop()
 	default:
 		s.ticker.Reset(interval)

@@ -69,7 +69,7 @@ func (c *Conn) finishTransfer(operation string, t *transfer, waitErr error) (int
 	if waitErr == nil && t.errno == 0 {
 		return t.count, nil
 	}
-	var cause error = os.NewSyscallError(operation, t.errno)
+	cause := os.NewSyscallError(operation, t.errno)
 	if waitErr != nil {
 		cause = errors.Unwrap(waitErr)
 	}
