@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/metadata"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -92,6 +93,7 @@ func buildDialOptions(config Config, socket net.Conn) []grpc.DialOption {
 		grpc.WithStaticConnWindowSize(flowControlWindowBytes),
 		grpc.WithReadBufferSize(socketBufferBytes),
 		grpc.WithWriteBufferSize(socketBufferBytes),
+		experimental.WithBufferPool(grpccodec.Buffers),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(kv.MaxMessageBytes)),
 	}
 }

@@ -14,9 +14,13 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
 )
 
-// The product of these bounds the results that are outside the readBudget.
 const (
-	bypassSlotCount     = 1024
+	// A read takes one of the first ringSlotCount slots, which stay in the CPU cache. Under a backlog, it takes one of the others.
+	ringSlotCount = 1024
+	// A request ID is a sequence number, followed by the index of its slot in slotIndexBits.
+	slotIndexBits   = 14
+	bypassSlotCount = 1 << slotIndexBits
+
 	maxBypassValueBytes = 16 << 10
 )
 
@@ -31,12 +35,18 @@ type ReadBypass struct {
 	getUnsentPercent func(*Caller) int
 
 	// view is nil while the bypass is closed.
-	view   atomic.Pointer[bypassView]
-	lastID atomic.Uint64
-	// slots is indexed by request ID.
-	slots [bypassSlotCount]bypassSlot
-	// completedCount has the successes that the overloadLimiter has not counted yet.
-	completedCount atomic.Int64
+	view atomic.Pointer[bypassView]
+	// firstSequence keeps the request IDs apart from the gateway's.
+	firstSequence uint64
+	// Each read is counted as started, and later as one of the other two.
+	startedCount, successCount, fallbackCount atomic.Uint64
+	// overflowCount is the number of reads in the slots from ringSlotCount on.
+	overflowCount atomic.Int64
+	slots         [bypassSlotCount]bypassSlot
+
+	// These belong to the gateway's loop. The overloadLimiter has counted that many successes, and counts that many reads as calls in flight.
+	reportedSuccessCount uint64
+	reportedReadCount    int
 }
 
 // bypassSlot holds one read at a time.
@@ -63,6 +73,8 @@ type bypassView struct {
 	epoch atomic.Uint64
 	// leaseExpiry is readLease.getExpiry, or the end of an exemption from it. The loop may be too late to close the bypass at that time.
 	leaseExpiry atomic.Int64
+	// maxReadCount is what the gateway's own calls leave of its limit on calls in flight.
+	maxReadCount atomic.Int64
 }
 
 // raiseEpoch may lose a race with another call, which costs a commit at most a fetch.
@@ -146,9 +158,8 @@ func (b *ReadBypass) PlanRead(request *pb.Request, sink ReadSink, options *CallO
 	if view.topology.ShardLeaders[shard] != uint32(b.node) || b.getUnsentPercent(options.Caller) >= 100 || int64(arrivalTime) >= view.leaseExpiry.Load() {
 		return nil
 	}
-	requestID := b.lastID.Add(1)
-	slot := &b.slots[requestID%bypassSlotCount]
-	if requestID <= claimedSlot || !slot.state.CompareAndSwap(freeSlot, claimedSlot) {
+	slot, requestID := b.acquireSlot(view)
+	if slot == nil {
 		return nil
 	}
 	if slot.read == nil {
@@ -160,9 +171,41 @@ func (b *ReadBypass) PlanRead(request *pb.Request, sink ReadSink, options *CallO
 	read := &r.read
 	read.Shard, read.RequestId, read.Timeline, read.Timestamp = uint32(shard), requestID, view.timeline, uint64(kv.Epoch(view.epoch.Load()).Timestamp())
 	read.Keys, read.ReadPendingWrites, read.ByteLimit, read.StrictByteLimit = r.keys[:], get.ReadPendingWrites, maxBypassValueBytes, true
+	r.caller.addBypassedReads(1)
 	slot.origin.Store(uint64(arrivalTime)&^(kv.MaxShardCount-1) | uint64(shard))
 	slot.state.Store(requestID)
 	return read
+}
+
+// acquireSlot claims a free slot for a new read. It returns nil if there is none, or the read would exceed the limit of view.
+func (b *ReadBypass) acquireSlot(view *bypassView) (slot *bypassSlot, requestID uint64) {
+	sequence := b.firstSequence + b.startedCount.Add(1)
+	if sequence<<slotIndexBits != 0 && int64(b.countReads()) <= view.maxReadCount.Load() {
+		for _, index := range [...]uint64{sequence % ringSlotCount, ringSlotCount + sequence%(bypassSlotCount-ringSlotCount)} {
+			if slot = &b.slots[index]; slot.state.CompareAndSwap(freeSlot, claimedSlot) {
+				if index >= ringSlotCount {
+					b.overflowCount.Add(1)
+				}
+				return slot, sequence<<slotIndexBits | index
+			}
+		}
+	}
+	b.fallbackCount.Add(1)
+	return nil, 0
+}
+
+// releaseSlot frees the claimed slot of requestID.
+func (b *ReadBypass) releaseSlot(requestID uint64, caller *Caller) {
+	caller.addBypassedReads(-1)
+	if b.slots[requestID%bypassSlotCount].state.Store(freeSlot); requestID%bypassSlotCount >= ringSlotCount {
+		b.overflowCount.Add(-1)
+	}
+}
+
+// countReads returns the number of reads in flight, or more if some end meanwhile.
+func (b *ReadBypass) countReads() int {
+	endedCount := b.successCount.Load() + b.fallbackCount.Load()
+	return int(b.startedCount.Load() - endedCount)
 }
 
 // StartReads sends reads to the workers, and does not retain the slice. Any goroutine may call it.
@@ -188,12 +231,12 @@ func (b *ReadBypass) FinishRead(result *wire.ReadResult, now time.Duration) bool
 		return false
 	}
 	r := slot.read
-	b.completedCount.Add(1)
+	b.successCount.Add(1)
 	b.stats.ReadCount.Add(1)
 	b.stats.ReadLatency.Record(now-r.arrivalTime, 1)
 	r.sendResponse(result)
 	r.keys[0], r.sink = nil, nil
-	slot.state.Store(freeSlot)
+	b.releaseSlot(result.RequestId, r.caller)
 	return true
 }
 
@@ -209,7 +252,8 @@ func (b *ReadBypass) claimSlot(requestID uint64) *bypassSlot {
 func (b *ReadBypass) removeRead(requestID uint64) (removed *bypassedRead) {
 	if slot := b.claimSlot(requestID); slot != nil {
 		removed, slot.read = slot.read, nil
-		slot.state.Store(freeSlot)
+		b.fallbackCount.Add(1)
+		b.releaseSlot(requestID, removed.caller)
 	}
 	return removed
 }
@@ -223,7 +267,14 @@ type readInFlight struct {
 
 // listReads iterates over the reads in flight.
 func (b *ReadBypass) listReads(yield func(readInFlight) bool) {
-	for index := range b.slots {
+	if b.countReads() == 0 {
+		return
+	}
+	slotCount := bypassSlotCount
+	if b.overflowCount.Load() == 0 {
+		slotCount = ringSlotCount
+	}
+	for index := range slotCount {
 		if requestID := b.slots[index].state.Load(); requestID > claimedSlot {
 			origin := b.slots[index].origin.Load()
 			if !yield(readInFlight{requestID, kv.ShardID(origin % kv.MaxShardCount), time.Duration(origin - origin%kv.MaxShardCount)}) {

@@ -86,6 +86,48 @@ func TestGatewayTakesOverABypassedReadThatDoesNotSucceed(t *testing.T) {
 	}
 }
 
+func TestBypassedReadsCountTowardTheLimitOnCalls(t *testing.T) {
+	h := newBypassHarness(t)
+	h.gateway.calls.overload.callLimit = 2
+	h.env.Flush(h.gateway)
+	_, first := h.startBypass()
+	h.startBypass()
+	h.requireError(h.submitWithoutEpoch(newBypassRequest()), pb.Error_THROTTLED, "too many requests")
+
+	h.gateway.Bypass.FinishRead(newDirectResult(first, h.epoch.Timestamp()), h.env.Now())
+	h.startBypass()
+	requireEqual(t, "calls in flight", h.gateway.GetStats().InFlightCount.Load(), 2)
+}
+
+func TestBypassedReadsCountTowardTheFairShareOfTheirCaller(t *testing.T) {
+	h := newBypassHarness(t)
+	h.gateway.calls.overload.callLimit = 2
+	h.env.Flush(h.gateway)
+	busy, idle := CallOptions{Caller: h.gateway.GetCallers().GetCaller("busy")}, CallOptions{Caller: h.gateway.GetCallers().GetCaller("idle")}
+	for range 2 {
+		h.gateway.Bypass.PlanRead(newBypassRequest(), nil, &busy)
+	}
+	h.env.Flush(h.gateway)
+	submit := func(options CallOptions) *reply {
+		result, sink := h.newReply()
+		h.gateway.Submit(h.gateway.NewCall(newBypassRequest(), sink, options))
+		return result
+	}
+	h.requireError(submit(busy), pb.Error_THROTTLED, "too many requests")
+	h.requirePending(submit(idle))
+}
+
+func TestGatewayTakesOverTheReadsBeyondTheRing(t *testing.T) {
+	h := newBypassHarness(t)
+	for range ringSlotCount + 1 {
+		h.startBypass()
+	}
+	h.advance(timing.RequestRetransmitTimeout + timing.TickInterval)
+	requireEqual(t, "bypassed reads", h.gateway.Bypass.countReads(), 0)
+	requireEqual(t, "reads beyond the ring", h.gateway.Bypass.overflowCount.Load(), 0)
+	requireEqual(t, "calls in flight", h.gateway.GetStats().InFlightCount.Load(), ringSlotCount+1)
+}
+
 func TestBypassTakesEveryFormOfADirectRead(t *testing.T) {
 	for _, request := range []*pb.Request{
 		newDirectGet(0, [][]byte{findKey(0)}, nil, false),
@@ -117,11 +159,14 @@ func TestBypassLeavesOtherRequestsToTheGateway(t *testing.T) {
 		},
 		"overload": func(h *harness, _ *pb.Request) {
 			h.gateway.calls.overload.callLimit = 2
+			h.startBypass()
 			h.submitWithoutEpoch(newBypassRequest())
 		},
 		"full bypass": func(h *harness, _ *pb.Request) {
 			for range bypassSlotCount {
-				h.startBypass()
+				if h.gateway.Bypass.PlanRead(newBypassRequest(), nil, &CallOptions{}) == nil {
+					t.Fatal("the bypass is full before all slots are in use")
+				}
 			}
 		},
 	} {

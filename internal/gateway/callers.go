@@ -23,6 +23,9 @@ type Caller struct {
 	// ThrottledCount counts the calls that ended with THROTTLED, and PacedCount those that the writePacer delayed.
 	ThrottledCount, PacedCount atomic.Uint64
 
+	// bypassedReadCount is the number of the caller's reads in the ReadBypass.
+	bypassedReadCount atomic.Int64
+
 	// The other fields belong to the gateway's loop. callCount and byteCount are in flight.
 	callCount, byteCount int
 	pacing               callerPacing
@@ -39,6 +42,13 @@ func (caller *Caller) getNameHash() uint64 {
 		return 0
 	}
 	return caller.nameHash
+}
+
+// addBypassedReads does nothing for a nil caller.
+func (caller *Caller) addBypassedReads(count int64) {
+	if caller != nil {
+		caller.bypassedReadCount.Add(count)
+	}
 }
 
 // CallerTable has at most one Caller per issued token or certificate name. It is safe for concurrent use.
@@ -129,5 +139,5 @@ func (l *overloadLimiter) isBelowFairShare(caller *Caller, callLimit, byteLimit 
 	if caller.callCount == 0 {
 		callerCount++
 	}
-	return caller.callCount*callerCount < callLimit && caller.byteCount*callerCount < byteLimit
+	return (caller.callCount+int(caller.bypassedReadCount.Load()))*callerCount < callLimit && caller.byteCount*callerCount < byteLimit
 }

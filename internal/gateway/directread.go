@@ -30,6 +30,7 @@ func (get *getOperation) handleDirectFailure(s *services, call *Call, failure wi
 // resubmitBypassedRead starts an ordinary call for the read with requestID, if that is in the bypass.
 func (g *Gateway) resubmitBypassedRead(requestID uint64) {
 	if r := g.Bypass.removeRead(requestID); r != nil {
+		g.countBypassedReads()
 		request := newDirectGet(r.id, r.read.Keys, &pb.ReadPoint{Timeline: r.requestedTimeline}, r.read.ReadPendingWrites)
 		g.Submit(g.NewCall(request, r.sink, CallOptions{ArrivalTime: r.arrivalTime, Caller: r.caller}))
 	}
@@ -44,9 +45,20 @@ func (g *Gateway) expireBypassedReads() {
 	}
 }
 
-// publishBypassView keeps the bypass open only while Submit would start any direct read, and no refusal is near.
+// countBypassedReads makes overload control count the bypassed reads like calls.
+func (g *Gateway) countBypassedReads() {
+	b, overload := &g.Bypass, &g.calls.overload
+	successCount, readCount := b.successCount.Load(), b.countReads()
+	overload.completedCount += int(successCount - b.reportedSuccessCount)
+	overload.callCount += readCount - b.reportedReadCount
+	b.reportedSuccessCount, b.reportedReadCount = successCount, readCount
+}
+
+// publishBypassView keeps the bypass open only for as many reads as Submit would start.
 func (g *Gateway) publishBypassView() {
-	if !g.epochs.allowsDirectReads() || !g.isServingPrimary() || !g.calls.overload.hasSpareCapacity() {
+	g.countBypassedReads()
+	callLimit, byteLimit := g.calls.overload.getLimits(newWork)
+	if !g.epochs.allowsDirectReads() || !g.isServingPrimary() || g.calls.overload.byteCount >= byteLimit {
 		g.Bypass.view.Store(nil)
 		return
 	}
@@ -56,5 +68,6 @@ func (g *Gateway) publishBypassView() {
 	}
 	view.raiseEpoch(g.epochs.newest)
 	view.leaseExpiry.Store(int64(g.getBypassExpiry()))
+	view.maxReadCount.Store(int64(callLimit - (g.calls.overload.callCount - g.Bypass.reportedReadCount)))
 	g.Bypass.view.Store(view)
 }

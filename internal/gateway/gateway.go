@@ -79,7 +79,7 @@ func New(env actor.Env, config Config) *Gateway {
 	g := &Gateway{config: config}
 	g.services = newServices(env, config, &g.Bypass)
 	g.Bypass = ReadBypass{env: env, node: config.NodeID, epochs: g.epochs, stats: &g.stats, getUnsentPercent: g.calls.reads.getUnsentPercent}
-	g.Bypass.lastID.Store(g.requests.lastID + 1<<63)
+	g.Bypass.firstSequence = (g.requests.lastID + 1<<63) >> slotIndexBits
 	g.topologyVersion.Store(env.Random() >> 32)
 	g.publishTopology()
 	return g
@@ -165,7 +165,7 @@ func (g *Gateway) Tick() {
 	}
 	g.expireBypassedReads()
 	g.startPacedWrites()
-	g.calls.overload.completedCount += int(g.Bypass.completedCount.Swap(0))
+	g.countBypassedReads()
 	g.calls.overload.adjustLimit(now)
 }
 
@@ -178,7 +178,7 @@ func (g *Gateway) Flush() {
 	}
 	g.startFanOutWaiters()
 	g.calls.reads.serveWaiters(g.env.Now())
-	if g.epochs.maybeStartFetch(g.calls.overload.callCount) {
+	if g.epochs.maybeStartFetch(g.calls.overload.callCount - g.Bypass.reportedReadCount) {
 		g.announceBoundReads()
 	}
 	if g.router.hasChanged {

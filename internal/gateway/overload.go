@@ -124,11 +124,6 @@ func (l *overloadLimiter) adjustLimit(now time.Duration) {
 	l.intervalStart, l.completedCount, l.sampleCount, l.slowCount = now, 0, 0, 0
 }
 
-// hasSpareCapacity reports whether no refusal is near.
-func (l *overloadLimiter) hasSpareCapacity() bool {
-	return l.slowIntervalCount < slowIntervalLimit && l.callCount < l.callLimit/2 && l.byteCount < l.maxByteCount
-}
-
 // getLimits returns the call and byte counts at which a call of the given priority is refused.
 func (l *overloadLimiter) getLimits(priority callPriority) (callLimit, byteLimit int) {
 	switch priority {

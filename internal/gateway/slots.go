@@ -19,7 +19,7 @@ const (
 	maxSlotListLength = 32
 )
 
-// commitSlot has the memory of one commit, apart from its prepares. A free one is zero, apart from the capacity of its spare lists.
+// commitSlot has the memory of one commit, apart from its prepares. A free one has the state of its last commit, without messages.
 type commitSlot struct {
 	commitState
 	spareParticipants []participant
@@ -70,7 +70,15 @@ func (slot *commitSlot) isReusable() bool {
 	call, t := &slot.call, &slot.commit.transaction
 	isLinked := call.waitLink.getList() != nil || call.timeoutLink.getList() != nil || t.link.getList() != nil || t.epochLink.getList() != nil
 	return !isLinked && t.waiters.Len() == 0 && call.requests == nil && call.bindingCheck == nil &&
-		max(len(t.participants), len(t.elements)) <= maxSlotListLength
+		slot.commit.expansion == nil && max(len(t.participants), len(t.elements)) <= maxSlotListLength
+}
+
+// dropMessages keeps a free slot from retaining a request or a stream.
+func (slot *commitSlot) dropMessages() {
+	slot.call.sink, slot.commit.prepares = nil, nil
+	for index := range slot.commit.transaction.participants {
+		slot.commit.transaction.participants[index].message = nil
+	}
 }
 
 func (slot *commitSlot) reset() {
@@ -108,6 +116,8 @@ func (pool *slotPool) takeSlot(cache *SlotCache) *commitSlot {
 	} else {
 		cache.count--
 		slot, cache.slots[cache.count] = cache.slots[cache.count], nil
+		// This is the first write to most of the slot since the previous reset, so the gateway's loop is spared it.
+		slot.reset()
 	}
 	if cache.count > 0 {
 		prefetch.Value(cache.slots[cache.count-1])
@@ -133,7 +143,7 @@ func (pool *slotPool) releaseFinished() {
 	reusable := pool.finished[:0]
 	for _, slot := range pool.finished {
 		if slot.isReusable() {
-			slot.reset()
+			slot.dropMessages()
 			reusable = append(reusable, slot)
 		}
 	}

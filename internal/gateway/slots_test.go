@@ -102,7 +102,7 @@ func TestReadThatTheGatewayTakesOverIsNotReused(t *testing.T) {
 	expected := delayed.String()
 	h.advance(timing.RequestRetransmitTimeout + timing.TickInterval)
 	h.env.Sent = nil
-	for range bypassSlotCount {
+	for range ringSlotCount {
 		_, read := h.startBypass()
 		h.answerEpochFetch()
 		requireEqual(t, "FinishRead", h.gateway.Bypass.FinishRead(newDirectResult(read, h.epoch.Timestamp()), h.env.Now()), true)

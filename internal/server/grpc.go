@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/experimental"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -44,7 +45,7 @@ func (s *server) serveGRPC() {
 		grpc.ConnectionTimeout(timing.ClientHandshakeTimeout), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
-		grpc.WriteBufferSize(socketBufferBytes),
+		grpc.WriteBufferSize(socketBufferBytes), experimental.BufferPool(grpccodec.Buffers),
 		grpc.NumStreamWorkers(uint32(4 * runtime.GOMAXPROCS(0))),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: timing.KeepAliveInterval, Timeout: timing.KeepAliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

@@ -20,9 +20,6 @@ const (
 	sweepInterval = 100 * time.Millisecond
 )
 
-// queuedBufferPool has only buffers above 1 KiB, because gRPC returns no smaller one. Its default pool takes 1 MiB for a message above 32 KiB.
-var queuedBufferPool = mem.NewTieredBufferPool(1152, 2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10)
-
 var errTooManyUnreadBytes = &pb.Error{Code: pb.Error_THROTTLED, Message: "too many response bytes are waiting to be read by clients"}
 
 // computeUnsentShare returns what each of holderCount streams or connections may leave unsent while limitBytes is exhausted.
@@ -142,7 +139,7 @@ func (q *sendQueue) addBytes(byteCount int64) {
 
 // encodeMessage returns message in a buffer that counts, with overheadBytes, until it is freed.
 func (q *sendQueue) encodeMessage(message sizedMessage, overheadBytes int) (*queuedMessage, error) {
-	encoded := queuedBufferPool.Get(message.SizeVT())
+	encoded := grpccodec.Buffers.Get(message.SizeVT())
 	queued := &queuedMessage{queue: q, byteCount: int64(cap(*encoded) + overheadBytes)}
 	q.addBytes(queued.byteCount)
 	if q.budget.isExhausted() {
@@ -180,9 +177,9 @@ func (m *queuedMessage) releaseBytes() {
 	}
 }
 
-func (*queuedMessage) Get(length int) *[]byte { return queuedBufferPool.Get(length) }
+func (*queuedMessage) Get(length int) *[]byte { return grpccodec.Buffers.Get(length) }
 
 func (m *queuedMessage) Put(buffer *[]byte) {
 	m.releaseBytes()
-	queuedBufferPool.Put(buffer)
+	grpccodec.Buffers.Put(buffer)
 }

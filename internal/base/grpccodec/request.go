@@ -19,6 +19,8 @@ type RequestDecoder struct {
 	point            readPointMemory
 	mutations        [reusedMutationCount]pb.Mutation
 	mutationPointers [reusedMutationCount]*pb.Mutation
+	// usedMutationCount is the length of the prefix of mutations that may not be zero.
+	usedMutationCount int
 }
 
 type readPointMemory struct {
@@ -48,7 +50,10 @@ func (d *RequestDecoder) Decode(encoded []byte) (request *pb.Request, err error)
 }
 
 // Reset drops the references to all earlier requests.
-func (d *RequestDecoder) Reset() { *d = RequestDecoder{} }
+func (d *RequestDecoder) Reset() {
+	clear(d.mutations[:d.usedMutationCount])
+	d.request, d.get, d.keys, d.commit, d.point, d.usedMutationCount = pb.Request{}, pb.GetRequest{}, [1][]byte{}, pb.CommitRequest{}, readPointMemory{}, 0
+}
 
 func (d *RequestDecoder) decodeGet(get *pb.GetRequest, encoded []byte) (err error) {
 	get.Keys = d.keys[:0]
@@ -79,7 +84,7 @@ func (d *RequestDecoder) decodeCommit(commit *pb.CommitRequest, encoded []byte) 
 		tag, value, end := scanField(encoded, offset)
 		switch count := len(commit.Mutations); {
 		case tag == 6<<3|bytesType && count < reusedMutationCount:
-			d.mutations[count] = pb.Mutation{}
+			d.mutations[count], d.usedMutationCount = pb.Mutation{}, max(d.usedMutationCount, count+1)
 			commit.Mutations = append(commit.Mutations, &d.mutations[count])
 			err = decodeMutation(&d.mutations[count], getPayload(encoded, value, end))
 		case tag == 1<<3|bytesType:
