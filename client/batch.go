@@ -1,13 +1,12 @@
 package client
 
 import (
-	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 )
 
 const (
@@ -27,6 +26,8 @@ const (
 // their own requests, so that none is referenced after its call has returned.
 type batch struct {
 	encoded []byte
+	// expectedBytes is the capacity with which encoded starts. It follows the recent batches.
+	expectedBytes int
 	// hasWork is also set for a term probe, which is encoded last.
 	hasWork bool
 	// isUrgent exempts the batch from the flush interval.
@@ -38,14 +39,13 @@ type batch struct {
 }
 
 // requestBody is a Request in wire format, without its ID.
-type requestBody []byte
+type requestBody = []byte
 
-// encodeBody overwrites buffer. request.Id must be zero.
-func encodeBody(buffer []byte, request *pb.Request) requestBody {
-	size := request.SizeVT()
-	buffer = slices.Grow(buffer[:0], size)[:size]
+// encodeBody returns a requestBody in a buffer of grpccodec.Buffers. request.Id must be zero.
+func encodeBody(request *pb.Request) *requestBody {
+	buffer := grpccodec.Buffers.Get(request.SizeVT())
 	// The generated encoder fails only for message types that Request does not contain.
-	_, _ = request.MarshalToSizedBufferVT(buffer)
+	_, _ = request.MarshalToSizedBufferVT(*buffer)
 	return buffer
 }
 
@@ -65,7 +65,7 @@ func (b *batch) add(id uint64, body requestBody, isUrgent bool) bool {
 
 func (b *batch) appendTag(field protowire.Number, fieldType protowire.Type) {
 	if b.encoded == nil {
-		b.encoded = (*batchBuffers.Get(0))[:0]
+		b.encoded = (*grpccodec.Buffers.Get(b.expectedBytes))[:0]
 	}
 	b.encoded = protowire.AppendTag(b.encoded, field, fieldType)
 }
@@ -88,28 +88,7 @@ func (b *batch) take() []byte {
 	for _, sampleTime := range b.sampleTimes {
 		b.observeQueueTime(time.Since(sampleTime))
 	}
-	*b = batch{observeQueueTime: b.observeQueueTime, sampleTimes: b.sampleTimes[:0]}
+	expectedBytes := min(max(2*len(encoded), b.expectedBytes-b.expectedBytes/16), 2*urgentBatchBytes)
+	*b = batch{observeQueueTime: b.observeQueueTime, sampleTimes: b.sampleTimes[:0], expectedBytes: expectedBytes}
 	return encoded
-}
-
-// bufferPool is a mem.BufferPool that, unlike gRPC's own, does not zero buffers.
-type bufferPool struct{ pool sync.Pool }
-
-var batchBuffers, bodyBuffers bufferPool
-
-// Get returns a buffer of the given length with undefined contents.
-func (p *bufferPool) Get(length int) *[]byte {
-	const minCapacity = 4 << 10
-	if buffer, found := p.pool.Get().(*[]byte); found && cap(*buffer) >= length {
-		*buffer = (*buffer)[:length]
-		return buffer
-	}
-	return new(make([]byte, length, max(length, minCapacity)))
-}
-
-// Put recycles buffer, unless an unusually large request has grown it.
-func (p *bufferPool) Put(buffer *[]byte) {
-	if cap(*buffer) <= 4*urgentBatchBytes {
-		p.pool.Put(buffer)
-	}
 }

@@ -21,8 +21,8 @@ type committer struct {
 	// The caller sets the reads and writes of commit, point if there are reads, and byteCount.
 	commit    pb.CommitRequest
 	point     pb.ReadPoint
-	byteCount int
 	request   pb.Request
+	byteCount int
 	result    Result
 	// omitsID lets the node assign the ID, because one that is chosen before the upload expires during it.
 	omitsID bool

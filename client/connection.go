@@ -90,10 +90,9 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 		return newContextError(waiter.exchange.ctx)
 	}
 	// Encoding takes most of the time, and all cores share the mutex.
-	buffer := bodyBuffers.Get(0)
-	defer bodyBuffers.Put(buffer)
-	body := encodeBody(*buffer, request)
-	*buffer = body
+	buffer := encodeBody(request)
+	defer grpccodec.Buffers.Put(buffer)
+	body := *buffer
 	conn.mutex.Lock()
 	if failure := conn.checkCapacity(request); failure != nil {
 		conn.mutex.Unlock()
@@ -138,7 +137,7 @@ func (conn *connection) sendProbe() {
 	}
 	conn.uploadTicksAtProbe.Store(conn.uploadTicks.Load())
 	conn.mutex.Lock()
-	conn.batch.add(probeID, encodeBody(nil, &pb.Request{GetTopology: &pb.GetTopologyRequest{}}), false)
+	conn.batch.add(probeID, *encodeBody(&pb.Request{GetTopology: &pb.GetTopologyRequest{}}), false)
 	conn.mutex.Unlock()
 	conn.signalSender()
 }
@@ -177,7 +176,7 @@ func (conn *connection) sendBatches() {
 		}
 		conn.recordUpload(len(encoded))
 		// After a failed send, the receiver gets the stream's status.
-		if conn.stream.SendMsg(grpccodec.Encoded{mem.NewBuffer(&encoded, &batchBuffers)}) != nil {
+		if conn.stream.SendMsg(grpccodec.Encoded{mem.NewBuffer(&encoded, grpccodec.Buffers)}) != nil {
 			return
 		}
 	}

@@ -33,11 +33,18 @@ func (t *callTable) prefetchPending(responses []*pb.Response) {
 // Nothing modifies a submission while one of its calls is incomplete.
 func prefetchSubmissions(calls []*call) {
 	for _, c := range calls {
-		prefetch.Value(c.getSubmission())
+		if u := c.getSubmission(); u != nil && c.exchange.fields.commit {
+			prefetch.Value(&u.submission)
+			prefetch.Value(&u.err)
+			prefetch.Value(&u.result)
+			prefetch.Value(&u.locks.owner)
+		} else {
+			prefetch.Value(u)
+		}
 	}
 	for _, c := range calls {
-		if u := c.getSubmission(); u != nil {
-			u.prefetchAfterResponse(c)
+		if u := c.getSubmission(); u != nil && c.exchange.fields.get {
+			u.prefetchBuffers()
 		}
 	}
 }
@@ -54,15 +61,9 @@ func (c *call) getSubmission() *update {
 func (e *exchange) prefetchOwner() {
 	if e.owner != nil {
 		prefetch.Value(e.owner)
-		e.owner.prefetchAfterResponse(&e.calls[0])
-	}
-}
-
-func (u *update) prefetchAfterResponse(answered *call) {
-	if answered.response.GetGet() != nil {
-		u.prefetchBuffers()
-	} else {
-		prefetch.Value(u.attempt.writes.memory)
+		if e.fields.get {
+			e.owner.prefetchBuffers()
+		}
 	}
 }
 

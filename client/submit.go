@@ -34,6 +34,7 @@ func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
 	u.handler, u.hasKey, u.keys[0] = handler, key != nil, append(u.keys[0][:0], key...)
 	u.startAttempt()
 	if key == nil {
+		u.prefetchBuffers()
 		u.buildAndCommit(Value{})
 	} else if checkKey(key) != nil || !u.tryStartRead() {
 		go u.restartBlocking()

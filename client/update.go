@@ -33,18 +33,20 @@ func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Res
 
 // update is one read-write transaction. Update calls its steps in a loop, and Submit from the responses.
 type update struct {
-	committer
-	locks advisoryLocks
-	// mayReadPendingWrites is cleared when an attempt that read them has not committed.
-	mayReadPendingWrites bool
-
+	// The end of a successful Submit uses only exchange, submission, err, locks.owner and the end of committer.
 	exchange exchange
-	attempt  attempt
+	submission
 	// The attempt has a failure that may be retried, or a final error, or neither.
 	failure *Error
 	err     error
+	// isStale means that release has left the reset to acquireUpdate.
+	isStale bool
+	// mayReadPendingWrites is cleared when an attempt that read them has not committed.
+	mayReadPendingWrites bool
 
-	submission
+	committer
+	locks   advisoryLocks
+	attempt attempt
 }
 
 var updatePool = sync.Pool{New: func() any { return new(update) }}
@@ -52,18 +54,31 @@ var updatePool = sync.Pool{New: func() any { return new(update) }}
 func (c *Client) acquireUpdate(ctx context.Context) *update {
 	u := updatePool.Get().(*update)
 	prefetch.Value(u)
-	u.prefetchBuffers()
+	if u.isStale {
+		u.reset()
+	}
 	u.client, u.exchange.ctx, u.exchange.owner, u.mayReadPendingWrites = c, ctx, u, c.config.ReadPendingWrites
 	return u
 }
 
 // release unlocks the remaining keys, and recycles u.
 func (u *update) release() {
-	u.locks.release(u.client)
-	u.committer, u.locks, u.failure, u.err, u.handler = committer{}, advisoryLocks{}, nil, nil, nil
+	if u.locks.owner != 0 {
+		u.locks.release(u.client)
+	}
+	// Most of u has left the CPU cache since the commit was sent, and the next transaction loads it anyway.
+	const maxStaleBytes = 4 << 10
+	if u.isStale = u.result.CommitTimestamp != 0 && u.byteCount <= maxStaleBytes; !u.isStale {
+		u.reset()
+	}
+	u.handler = nil
 	u.exchange.reset()
-	u.attempt.reset()
 	updatePool.Put(u)
+}
+
+func (u *update) reset() {
+	u.committer, u.locks, u.failure, u.err, u.isStale = committer{}, advisoryLocks{}, nil, nil, false
+	u.attempt.reset()
 }
 
 func (u *update) runAttempts(fn func(*Txn) error) {
