@@ -43,6 +43,9 @@ type Config struct {
 	// in an attempt that is retried. Turn it on for a few very hot rows, if the
 	// functions have no effect outside their transaction.
 	ReadPendingWrites bool
+	// MaxStandbyAge is the age above which a standby read fails with ErrStandbyBehind.
+	// Zero means the deployment's lag limit, also while that is lifted. See AnyAge.
+	MaxStandbyAge time.Duration
 	// ObserveQueueTime, unless nil, gets the time that one request in 64 has waited
 	// in this client to be sent. It is called concurrently, and must not block.
 	ObserveQueueTime func(time.Duration)
@@ -59,6 +62,9 @@ func (config Config) validate() error {
 	}
 	if _, err := config.LoadTLS(); err != nil {
 		return newError(ErrInvalidArgument, "%v", err)
+	}
+	if config.MaxStandbyAge < 0 {
+		return newError(ErrInvalidArgument, "Config.MaxStandbyAge (%s) must not be negative", config.MaxStandbyAge)
 	}
 	if config.MaxAttempts < 0 || config.RetryTimeout < 0 {
 		return newError(ErrInvalidArgument, "Config.MaxAttempts (%d) and Config.RetryTimeout (%s) must not be negative",

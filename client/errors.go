@@ -39,7 +39,7 @@ var (
 	// ErrHistoryDiverged reports that the position of a Watch is above a fork or in another history.
 	// A standby read returns it once if restored disks have lost the state of an earlier standby read of its Client.
 	ErrHistoryDiverged = errors.New("change history diverged")
-	// ErrStandbyBehind reports that the standby's state is older than SnapshotOptions.MaxAge.
+	// ErrStandbyBehind reports that the standby's state may be older than the maximum age of the read.
 	ErrStandbyBehind = errors.New("standby is behind")
 	// ErrClosed reports use of a Client, Snapshot or Txn after its end.
 	ErrClosed = errors.New("closed")
@@ -145,6 +145,7 @@ var kindOfCode = map[pb.Error_Code]error{
 	pb.Error_UNAUTHENTICATED:   ErrPermissionDenied,
 	pb.Error_HISTORY_EXPIRED:   ErrHistoryExpired,
 	pb.Error_HISTORY_DIVERGED:  ErrHistoryDiverged,
+	pb.Error_STANDBY_BEHIND:    ErrStandbyBehind,
 }
 
 func convertServerError(failure *pb.Error) *Error {

@@ -41,6 +41,8 @@ type reader struct {
 	pinID uint64
 	// minimum is a commit that a standby read must include.
 	minimum ReadPoint
+	// maxAge applies to the choice of a standby's read point. Zero means Config.MaxStandbyAge.
+	maxAge time.Duration
 	// checksFloor marks the reader of checkPreviousFloor.
 	checksFloor bool
 	// mayBind permits a read point that is bound to a shard's leader, which saves
@@ -66,7 +68,7 @@ type reader struct {
 // It uses only CommitTimestamp and Timeline. Without the second it assumes the
 // current timeline, and without both it does not wait.
 func (c *Client) WaitForStandby(ctx context.Context, commit Result) (ReadPoint, error) {
-	source := reader{client: c, standby: true, minimum: ReadPoint{Timestamp: commit.CommitTimestamp, Timeline: commit.Timeline}}
+	source := reader{client: c, standby: true, maxAge: AnyAge, minimum: ReadPoint{Timestamp: commit.CommitTimestamp, Timeline: commit.Timeline}}
 	if commit.CommitTimestamp == 0 && commit.Timeline != 0 {
 		// Result.ReadTimestamp is only a lower bound of the read point.
 		primary := reader{client: c}
@@ -212,7 +214,9 @@ func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
 		point.Pinned, point.PinId = r.pinned, r.pinID
 		return
 	}
-	point.Timeline = uint64(routeTimeline)
+	if point.Timeline = uint64(routeTimeline); r.standby {
+		r.fillMaxAge(point)
+	}
 	switch {
 	case !r.standby:
 	case r.minimum.Timestamp != 0 && r.minimum.Timeline != 0 && r.minimum.Timeline != routeTimeline:

@@ -96,7 +96,7 @@ func (r *retrier) computeDelay(failure *Error) (delay time.Duration, retryable b
 	case failure.is(ErrConflict):
 		r.conflictCount++
 		return computeBackoff(timing.MinConflictBackoff, timing.MaxConflictBackoff, r.conflictCount-1), true
-	case failure.is(ErrUnavailable):
+	case failure.is(ErrUnavailable), failure.is(ErrStandbyBehind) && r.failureCount <= maxStandbyBehindRetries:
 		r.unavailableCount++
 		return computeBackoff(timing.MinUnavailableBackoff, timing.MaxUnavailableBackoff, r.unavailableCount-1), true
 	case failure.is(ErrThrottled):

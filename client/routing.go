@@ -269,7 +269,7 @@ func (p *pool) selectRoute(ctx context.Context, target destination) (route, *Err
 // exclude makes the next attempt prefer another node if conn could not serve this one.
 func (target *destination) exclude(conn *connection, failure *Error) {
 	target.excluded = nil
-	if failure.is(ErrUnavailable) {
+	if failure.is(ErrUnavailable) || failure.is(ErrStandbyBehind) {
 		target.excluded = conn
 	}
 }

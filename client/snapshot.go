@@ -19,7 +19,7 @@ const renewalsPerTTL = 4
 type SnapshotOptions struct {
 	// Standby pins the snapshot on the standby site.
 	Standby bool
-	// MaxAge, if positive, refuses a standby snapshot that is older, or of unknown age, with ErrStandbyBehind.
+	// MaxAge, if positive, replaces Config.MaxStandbyAge. It applies only when the snapshot is opened.
 	MaxAge time.Duration
 	// Unconfirmed does not wait until the standby has a snapshot of the primary. A forced promotion can then lose its rows.
 	Unconfirmed bool
@@ -28,18 +28,6 @@ type SnapshotOptions struct {
 	TTL time.Duration
 	// Label says in at most 64 bytes what the snapshot is for. `plimsoll snapshot list` shows it.
 	Label string
-}
-
-func (o SnapshotOptions) checkAge(age time.Duration) *Error {
-	switch {
-	case !o.Standby || o.MaxAge <= 0:
-		return nil
-	case age == 0:
-		return newError(ErrStandbyBehind, "the age of its state is unknown")
-	case age > o.MaxAge:
-		return newError(ErrStandbyBehind, "its state is %v old, and the maximum age is %v", age, o.MaxAge)
-	}
-	return nil
 }
 
 // Snapshot is a read point that outlasts restarts of nodes and moves of replicas. It ends at Close, at a
@@ -63,12 +51,8 @@ func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Sn
 	if ttl < timing.MinSnapshotTTL {
 		return nil, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, timing.MinSnapshotTTL)
 	}
-	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}, label: options.Label, isUnconfirmed: options.Unconfirmed}
+	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, maxAge: options.MaxAge, pinned: true}, label: options.Label, isUnconfirmed: options.Unconfirmed}
 	if failure := snapshot.open(ctx, ttl); failure != nil {
-		return nil, failure
-	}
-	if failure := options.checkAge(snapshot.ReadPoint().Age); failure != nil {
-		_ = snapshot.release() // The pin also expires.
 		return nil, failure
 	}
 	renewalContext, stop := context.WithCancel(c.pool.ctx)

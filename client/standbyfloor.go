@@ -111,7 +111,7 @@ func (c *Client) checkPreviousFloor(ctx context.Context, floors floorPoints, tim
 	if previous.timestamp == 0 || floors.findPoint(timeline) != nil {
 		return nil
 	}
-	source := reader{client: c, standby: true, checksFloor: true, minimum: ReadPoint{Timestamp: previous.timestamp, Timeline: previous.timeline}}
+	source := reader{client: c, standby: true, maxAge: AnyAge, checksFloor: true, minimum: ReadPoint{Timestamp: previous.timestamp, Timeline: previous.timeline}}
 	failure := source.begin(ctx)
 	if failure == nil || !failure.is(ErrSnapshotExpired) {
 		return failure

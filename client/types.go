@@ -79,7 +79,7 @@ func splitKeyRange(keyRange *pb.KeyRange, direction kv.Direction, bound []byte) 
 type ReadPoint struct {
 	Timestamp Timestamp
 	Timeline  TimelineID
-	// Age is the approximate age of a standby snapshot. It is zero on the primary, and if it is unknown.
+	// Age is the approximate age of a standby snapshot. It is zero on the primary, and if it is unknown, which needs AnyAge.
 	Age time.Duration
 }
 

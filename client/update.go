@@ -157,6 +157,7 @@ func (c *Client) View(ctx context.Context, fn func(*Txn) error) error {
 // ViewStandby is View on the standby site. The snapshot is an exact prefix of
 // the primary's commit order, and no older than any that this Client has read
 // from the standby in the same timeline. Txn.ReadPoint reports its age.
+// It fails with ErrStandbyBehind if that would exceed Config.MaxStandbyAge.
 func (c *Client) ViewStandby(ctx context.Context, fn func(*Txn) error) error {
 	return c.view(ctx, reader{client: c, standby: true}, fn)
 }

@@ -83,14 +83,16 @@ func toWallTime(instant time.Time) int64 {
 // or a promotion, by itself. An error is the last element: ErrHistoryExpired, ErrHistoryDiverged,
 // or ErrUnavailable if ctx ends or no node has served the feed for Config.RetryTimeout.
 func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*ChangeBatch, error] {
+	// The start is that of the call, however late the iteration begins.
+	request, startFailure := options.toProto()
+	if startFailure == nil && !options.AllowLaterStart && len(request.ResumeToken) == 0 && request.Timeline == 0 && request.AfterTimestamp == 0 && request.StartWallTime == 0 {
+		startFailure = c.fixFeedStart(request)
+	}
 	return func(yield func(*ChangeBatch, error) bool) {
-		request, failure := options.toProto()
-		if failure == nil && !options.AllowLaterStart && len(request.ResumeToken) == 0 && request.Timeline == 0 && request.AfterTimestamp == 0 && request.StartWallTime == 0 {
-			failure = c.fixFeedStart(request)
-		}
+		failure := startFailure
 		if failure == nil {
 			w := &watcher{
-				client: c, request: request, prefersStandby: options.Standby, mayFallBack: !options.DisableFallback, streamCount: max(options.StreamCount, 1),
+				client: c, request: request.CloneVT(), prefersStandby: options.Standby, mayFallBack: !options.DisableFallback, streamCount: max(options.StreamCount, 1),
 				consume: func(batch *ChangeBatch) bool { return yield(batch, nil) },
 			}
 			failure = w.run(ctx)

@@ -220,6 +220,8 @@ const (
 	Error_HISTORY_EXPIRED Error_Code = 120
 	// For Watch: the position is above a fork or in another history, so transactions before it were lost.
 	Error_HISTORY_DIVERGED Error_Code = 121
+	// The standby's state may be older than read_point.max_age_ms. Read from the primary, or accept an older state.
+	Error_STANDBY_BEHIND Error_Code = 460
 )
 
 // Enum value maps for Error_Code.
@@ -239,6 +241,7 @@ var (
 		11:  "UNAUTHENTICATED",
 		120: "HISTORY_EXPIRED",
 		121: "HISTORY_DIVERGED",
+		460: "STANDBY_BEHIND",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":  0,
@@ -255,6 +258,7 @@ var (
 		"UNAUTHENTICATED":   11,
 		"HISTORY_EXPIRED":   120,
 		"HISTORY_DIVERGED":  121,
+		"STANDBY_BEHIND":    460,
 	}
 )
 
@@ -300,7 +304,7 @@ type ReadPoint struct {
 	MinTimestamp uint64 `protobuf:"varint,4,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// The timestamp names a snapshot from PinSnapshot.
 	Pinned bool `protobuf:"varint,5,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	// In responses from the standby: the approximate age of the snapshot.
+	// In responses from the standby: the age of the snapshot. Zero means that it is unknown, which needs any_age.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// With pinned: tells apart the snapshots that share a timestamp.
 	PinId uint64 `protobuf:"fixed64,7,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
@@ -308,7 +312,11 @@ type ReadPoint struct {
 	// later read or Commit that omits it is not serializable.
 	Binding *LeaderBinding `protobuf:"bytes,8,opt,name=binding,proto3" json:"binding,omitempty"`
 	// Set by a Get with lock_owner: the default of CommitRequest.priority.
-	LockPriority  uint64 `protobuf:"varint,9,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
+	LockPriority uint64 `protobuf:"varint,9,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
+	// With standby and no timestamp: a visible cut that may be older is refused with STANDBY_BEHIND. Zero means the lag limit.
+	MaxAgeMs uint64 `protobuf:"varint,460,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	// Accepts a visible cut of any age, in place of max_age_ms.
+	AnyAge        bool `protobuf:"varint,461,opt,name=any_age,json=anyAge,proto3" json:"any_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +412,20 @@ func (x *ReadPoint) GetLockPriority() uint64 {
 		return x.LockPriority
 	}
 	return 0
+}
+
+func (x *ReadPoint) GetMaxAgeMs() uint64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *ReadPoint) GetAnyAge() bool {
+	if x != nil {
+		return x.AnyAge
+	}
+	return false
 }
 
 // LeaderBinding names the shard leader on whose log a snapshot depends. A later
@@ -2733,7 +2755,7 @@ var File_api_plimsollv1_kv_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\xa5\x02\n" +
+	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\xde\x02\n" +
 	"\tReadPoint\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x18\n" +
@@ -2743,7 +2765,10 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x15\n" +
 	"\x06pin_id\x18\a \x01(\x06R\x05pinId\x124\n" +
 	"\abinding\x18\b \x01(\v2\x1a.plimsoll.v1.LeaderBindingR\abinding\x12#\n" +
-	"\rlock_priority\x18\t \x01(\x04R\flockPriority\"\x9b\x01\n" +
+	"\rlock_priority\x18\t \x01(\x04R\flockPriority\x12\x1d\n" +
+	"\n" +
+	"max_age_ms\x18\xcc\x03 \x01(\x04R\bmaxAgeMs\x12\x18\n" +
+	"\aany_age\x18\xcd\x03 \x01(\bR\x06anyAge\"\x9b\x01\n" +
 	"\rLeaderBinding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fleader_token\x18\x02 \x01(\x06R\vleaderToken\x12,\n" +
@@ -2905,7 +2930,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
 	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\x12%\n" +
 	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\x12)\n" +
-	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\xb3\x05\n" +
+	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\xc8\x05\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -2917,7 +2942,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x12byte_rate_exceeded\x183 \x01(\bR\x10byteRateExceeded\x12!\n" +
 	"\fnot_prepared\x18\x06 \x01(\bR\vnotPrepared\x12%\n" +
 	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\x124\n" +
-	"\x16has_unreachable_source\x18x \x01(\bR\x14hasUnreachableSource\"\x9c\x02\n" +
+	"\x16has_unreachable_source\x18x \x01(\bR\x14hasUnreachableSource\"\xb1\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +
@@ -2934,7 +2959,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\v\x12\x13\n" +
 	"\x0fHISTORY_EXPIRED\x10x\x12\x14\n" +
-	"\x10HISTORY_DIVERGED\x10y\"\x96\x03\n" +
+	"\x10HISTORY_DIVERGED\x10y\x12\x13\n" +
+	"\x0eSTANDBY_BEHIND\x10\xcc\x03\"\x96\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05begin\x18\x02 \x01(\v2\x19.plimsoll.v1.BeginRequestR\x05begin\x12)\n" +

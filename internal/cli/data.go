@@ -81,37 +81,41 @@ type standbyAge struct {
 }
 
 // viewSite runs read on the selected site.
-func (a *app) viewSite(ctx context.Context, db *client.Client, standby bool, read func(*client.Txn) error) (age standbyAge, err error) {
-	if !standby {
-		return age, db.View(ctx, read)
+func (a *app) viewSite(ctx context.Context, db *client.Client, source sourceFlags, read func(*client.Txn) error) (standbyAge, error) {
+	maxAge, err := a.getMaxAge(source)
+	if err != nil {
+		return standbyAge{}, err
+	} else if !source.usesStandby {
+		return standbyAge{}, db.View(ctx, read)
 	}
-	err = db.ViewStandby(ctx, func(txn *client.Txn) error {
-		err := read(txn)
-		age.StandbyAgeMs = new(txn.ReadPoint().Age.Milliseconds())
-		return err
+	var age time.Duration
+	err = db.ViewStandbyWithMaxAge(ctx, maxAge, func(txn *client.Txn) error {
+		defer func() { age = txn.ReadPoint().Age }()
+		return read(txn)
 	})
 	if err == nil && !a.isJSON() {
-		a.warnIfStale(ctx, time.Duration(*age.StandbyAgeMs)*time.Millisecond)
+		a.reportStandbyAge(age)
 	}
-	return age, err
+	return standbyAge{new(age.Milliseconds())}, err
 }
 
 func newGetCommand(a *app) *cobra.Command {
-	var standby, raw bool
+	var source sourceFlags
+	var raw bool
 	command := &cobra.Command{
 		Use:   "get KEY",
 		Short: "Print the value of a key",
 		Long:  "Print the value of a key. A value that is not printable text is quoted. An absent key is an error.",
 		Args:  cobra.ExactArgs(1),
 	}
-	command.Flags().BoolVar(&standby, "standby", false, "read from the standby site")
+	source.register(command, "read from the standby site")
 	command.Flags().BoolVar(&raw, "raw", false, "write exactly the bytes of the value")
 	return new(dataFlags).bind(a, command, func(ctx context.Context, db *client.Client, arguments [][]byte) error {
 		if raw && a.isJSON() {
 			return errors.New("--raw and --output json cannot be combined")
 		}
 		var value client.Value
-		age, err := a.viewSite(ctx, db, standby, func(txn *client.Txn) (err error) {
+		age, err := a.viewSite(ctx, db, source, func(txn *client.Txn) (err error) {
 			value, err = txn.Get(arguments[0])
 			return err
 		})

@@ -71,6 +71,9 @@ func (a *app) exportRows(ctx context.Context, output io.Writer, keyRange client.
 			return err
 		}
 		defer snapshot.Close()
+		if options.Standby {
+			a.reportStandbyAge(snapshot.ReadPoint().Age)
+		}
 		return jsonl.Write(output, job.OmitRows(snapshot.Scan(ctx, keyRange)), progress)
 	})
 }

@@ -32,7 +32,7 @@ type scanCommand struct {
 	app        *app
 	start, end string
 	limit      int
-	standby    bool
+	source     sourceFlags
 	reverse    bool
 }
 
@@ -51,7 +51,7 @@ func newScanCommand(a *app) *cobra.Command {
 	command.Flags().StringVar(&scan.end, "end", "", "last `key`, exclusive")
 	command.Flags().IntVar(&scan.limit, "limit", 1000, "maximum row `count`")
 	command.Flags().BoolVar(&scan.reverse, "reverse", false, "list in descending key order, from the end of the range")
-	command.Flags().BoolVar(&scan.standby, "standby", false, "read from the standby site")
+	scan.source.register(command, "read from the standby site")
 	return scan.bind(a, command, scan.run)
 }
 
@@ -90,7 +90,7 @@ func (s *scanCommand) run(ctx context.Context, db *client.Client, arguments [][]
 	}
 	var rows []client.Row
 	var nextKey []byte
-	age, err := s.app.viewSite(ctx, db, s.standby, func(txn *client.Txn) (err error) {
+	age, err := s.app.viewSite(ctx, db, s.source, func(txn *client.Txn) (err error) {
 		rows, nextKey, err = readPage(txn, keyRange, s.limit)
 		return err
 	})

@@ -127,7 +127,7 @@ func (w watchFlags) printBatches(batches <-chan *client.ChangeBatch, output *jso
 
 // openSnapshot falls back to the primary, as the feed does.
 func (w watchFlags) openSnapshot(ctx context.Context, db *client.Client) (*client.Snapshot, error) {
-	options := client.SnapshotOptions{Unconfirmed: true, Label: "watch"}
+	options := client.SnapshotOptions{MaxAge: client.AnyAge, Unconfirmed: true, Label: "watch"}
 	if w.options.Standby {
 		standbyContext, cancel := context.WithTimeout(ctx, standbySnapshotTimeout)
 		defer cancel()

@@ -133,7 +133,7 @@ func TestStandbyReadWaitsForMinTimestampInItsTimeline(t *testing.T) {
 func TestAgeIsThatOfTheCutAtWhichTheReadBegan(t *testing.T) {
 	h := newHarness(t, withStandbyRole)
 	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 600, VisibleCut: 600, VisibleWallTime: h.env.WallTime().UnixNano() - 15e9})
-	result := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}, ReadPoint: &pb.ReadPoint{Standby: true}}})
+	result := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}, ReadPoint: &pb.ReadPoint{Standby: true, MaxAgeMs: 15000}}})
 	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 900, VisibleCut: 900, VisibleWallTime: h.env.WallTime().UnixNano() - 70e6})
 	read := takeMessages[*wire.Read](h, 1)[0]
 	h.deliver(read.To, &wire.ReadResult{RequestId: read.Message.RequestId, Values: []*pb.Value{{}}})

@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"time"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -50,7 +48,7 @@ func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
 	s.sequences = sequenceGenerator{env: env, node: config.NodeID}
 	s.abortRecords = abortRecordLimiter{view: &s.siteView, routes: s.router.routes, workerMemoryBytes: config.WorkerMemoryBytes}
 	s.calls = newCallTable(env, config, &s.stats, &s.requests)
-	s.timestamps = timestampSource{view: &s.siteView, epochs: s.epochs, bypass: bypass, calls: s.calls, resume: s.resumeCall}
+	s.timestamps = timestampSource{view: &s.siteView, epochs: s.epochs, bypass: bypass, calls: s.calls, resume: s.resumeCall, cut: cutClock{env: env, lagLimit: config.LagLimit}}
 	return s
 }
 
@@ -75,8 +73,7 @@ func (s *services) newReadPoint(call *Call) *pb.ReadPoint {
 		point.Binding = getBinding(call.readPoint)
 	}
 	if point.Standby && call.cutWallTime != 0 {
-		age := max(0, s.env.WallTime().Sub(time.Unix(0, call.cutWallTime)))
-		point.AgeMs = max(uint64(age.Milliseconds()), call.readPoint.AgeMs)
+		point.AgeMs = max(uint64(s.timestamps.cut.getAge(call.cutWallTime).Milliseconds()), call.readPoint.AgeMs)
 	}
 	return point
 }

@@ -66,6 +66,7 @@ func (g *Gateway) applyProgress() {
 		return
 	}
 	g.publishedEpoch.Store(uint64(kv.Timestamp(g.progress.GetVisibleCut()).Epoch()))
+	g.timestamps.cut.recordCut(g.progress.GetVisibleCut())
 	g.timestamps.cutWaiters.drain(g.timestamps.acquireStandbyTimestamp)
 }
 

@@ -13,6 +13,7 @@ type timestampSource struct {
 	epochs *epochFetcher
 	bypass *ReadBypass
 	calls  *callTable
+	cut    cutClock
 	// resume continues a call that has its timestamp.
 	resume func(*Call)
 	// These calls wait for a fetch, or for the standby's cut to rise.
@@ -85,7 +86,12 @@ func (t *timestampSource) acquireStandbyTimestamp(call *Call) {
 		t.cutWaiters.pushBack(&call.waitLink, call)
 		return
 	}
-	call.cutWallTime = t.view.progress.GetVisibleWallTime()
+	if call.cutWallTime = t.cut.getCutWallTime(t.view.progress); requested == 0 {
+		if err := t.cut.checkAge(call.readPoint, call.cutWallTime, t.view.site); err != nil {
+			t.calls.finishCall(call, err)
+			return
+		}
+	}
 	t.resume(call)
 }
 

@@ -11,7 +11,8 @@ import (
 func TestTimestampSourceHoldsStandbyReadUntilCutReachesMinimum(t *testing.T) {
 	var resumedAt kv.Timestamp
 	source := timestampSource{view: &siteView{progress: &wire.SiteProgress{VisibleCut: 10}}, resume: func(call *Call) { resumedAt = call.timestamp }}
-	source.acquireStandbyTimestamp(&Call{readPoint: &pb.ReadPoint{Standby: true, MinTimestamp: 20}})
+	source.cut.env = newHarness(t).env
+	source.acquireStandbyTimestamp(&Call{readPoint: &pb.ReadPoint{Standby: true, AnyAge: true, MinTimestamp: 20}})
 	requireEqual(t, "timestamp below the minimum", resumedAt, 0)
 	source.view.progress.VisibleCut = 25
 	source.cutWaiters.drain(source.acquireStandbyTimestamp)

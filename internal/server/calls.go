@@ -72,6 +72,7 @@ var statusCodes = map[pb.Error_Code]codes.Code{
 	pb.Error_UNAUTHENTICATED:   codes.Unauthenticated,
 	pb.Error_HISTORY_EXPIRED:   codes.OutOfRange,
 	pb.Error_HISTORY_DIVERGED:  codes.DataLoss,
+	pb.Error_STANDBY_BEHIND:    codes.Unavailable,
 }
 
 // convertError returns a gRPC status error with failure in its details.

@@ -5,9 +5,12 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/prometheus/common/model"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,19 +25,19 @@ const (
 	keyPattern = keyPathPrefix + "{key...}"
 	// versionHeader holds the commit timestamp of the key's last write.
 	versionHeader = "Plimsoll-Version"
+	// ageHeader holds the age of a standby's state in milliseconds.
+	ageHeader = "Plimsoll-Age-Ms"
 	// maxConditionalAttempts bounds the attempts of a write whose preconditions need a read.
 	maxConditionalAttempts = 10
 	// keyQueryMessage explains the refusal of a key that an unescaped "?" has cut short.
-	keyQueryMessage = `the only query is standby=true, for GET; write "?" in a key as %3F`
+	keyQueryMessage = `the only query is standby=true with an optional max_age such as 30s, for GET; write "?" in a key as %3F`
 )
 
 func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request) {
 	// A cache may keep a 404 without this header too.
 	writer.Header().Set("Cache-Control", "no-cache")
 	get := &pb.GetRequest{Keys: [][]byte{[]byte(request.PathValue("key"))}}
-	if request.URL.RawQuery == "standby=true" {
-		get.ReadPoint = &pb.ReadPoint{Standby: true}
-	} else if !checkQueryIsEmpty(writer, request, keyQueryMessage) {
+	if get.ReadPoint = parseStandbyQuery(request.URL.RawQuery); get.ReadPoint == nil && !checkQueryIsEmpty(writer, request, keyQueryMessage) {
 		return
 	}
 	required, err := parsePreconditions(request.Header)
@@ -43,6 +46,9 @@ func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	response, err := f.callGateway(request.Context(), &pb.Request{Get: get}, false)
+	if ageMs := response.GetGet().GetReadPoint().GetAgeMs(); ageMs != 0 {
+		writer.Header().Set(ageHeader, strconv.FormatUint(ageMs, 10))
+	}
 	if err == nil && !response.Get.Values[0].Found {
 		err = status.Error(codes.NotFound, "the key does not exist")
 	}
@@ -61,6 +67,21 @@ func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request
 	default:
 		writeBody(writer, http.StatusOK, "application/octet-stream", value.Value)
 	}
+}
+
+// parseStandbyQuery returns the read point of "standby=true", or nil for another query. A max_age of 0 accepts any age.
+func parseStandbyQuery(rawQuery string) *pb.ReadPoint {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil || !slices.Equal(query["standby"], []string{"true"}) {
+		return nil
+	} else if len(query) == 1 {
+		return &pb.ReadPoint{Standby: true}
+	}
+	maxAge, err := model.ParseDuration(query.Get("max_age"))
+	if err != nil || len(query) > 2 || len(query["max_age"]) > 1 {
+		return nil
+	}
+	return &pb.ReadPoint{Standby: true, MaxAgeMs: uint64(time.Duration(maxAge).Milliseconds()), AnyAge: maxAge == 0}
 }
 
 func writePreconditionFailure(writer http.ResponseWriter, key []byte) {

@@ -1,12 +1,10 @@
 package shard
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -90,10 +88,10 @@ func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp) {
 func (l *primaryLeader) appendClose(timestamp kv.Timestamp, earliestWallTime int64, closeTime time.Duration) (wallTime int64) {
 	c, now := &l.closing, l.env.Now()
 	wallTime = wire.ClampWallTime(l.env.WallTime(), now, c.minClockOrigin, c.maxClockOrigin) - int64(now-closeTime)
-	// A feed dates a commit by the earliest of the later records that it has fetched, so all feeds agree only if the times ascend.
-	// Two readings or two leaders' clocks differ slightly. A larger step corrects a wrong clock, whose time must not persist.
-	if previous := cmp.Or(c.wallTime, l.state.GetPreviousWallTime(l.state.Closed())); previous-wallTime < int64(timing.MaxCloseGap) {
-		wallTime = max(wallTime, previous)
+	if c.wallTime != 0 {
+		wallTime = wire.AdvanceCloseTime(wallTime, c.wallTime, max(closeTime-c.closeTime, 0))
+	} else {
+		wallTime = wire.AdvanceCloseTime(wallTime, l.state.GetPreviousWallTime(l.state.Closed()), 0)
 	}
 	c.closed, c.closeTime, c.wallTime = timestamp, closeTime, wallTime
 	c.unusedCount++

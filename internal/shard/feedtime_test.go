@@ -40,9 +40,11 @@ func TestCloseTimesAscendUnlessClockIsCorrected(t *testing.T) {
 		step                        time.Duration
 		changesLeader, isCorrection bool
 	}{
-		"earlier reading":      {step: -time.Millisecond},
-		"slower leader":        {step: -time.Millisecond, changesLeader: true},
-		"corrected fast clock": {step: -time.Second, isCorrection: true},
+		"earlier reading":          {step: -time.Millisecond},
+		"slower leader":            {step: -time.Millisecond, changesLeader: true},
+		"clock step":               {step: -5 * time.Second},
+		"slow leader after a step": {step: -5 * time.Second, changesLeader: true},
+		"corrected fast clock":     {step: -2 * time.Minute, isCorrection: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 3)
@@ -70,7 +72,8 @@ func TestCloseTimesAscendUnlessClockIsCorrected(t *testing.T) {
 			wallTimes := slices.Concat(before.SampleWallTimes, c.fetchChanges(kv.Timestamp(before.UpTo), kv.MaxTimestamp).SampleWallTimes)
 			require.Greater(t, len(wallTimes), len(before.SampleWallTimes)+10)
 			if test.isCorrection {
-				require.Equal(t, wallTime.UnixNano(), wallTimes[len(wallTimes)-1])
+				// Beside a clock that stands, the times advance at half rate.
+				require.WithinRange(t, time.Unix(0, wallTimes[len(wallTimes)-1]), wallTime, wallTime.Add(5*time.Second/2))
 			} else {
 				require.True(t, slices.IsSorted(wallTimes), "the times %v do not ascend", wallTimes)
 			}

@@ -6,6 +6,8 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A resumed `import` reverted later writes](resumed-job-reverts-later-writes.md)
 - [A restart without `--retention` pruned a five-year backup to a week](restart-shortens-retention.md)
 - [`undo --prefix` reverted parts of transactions without a word](undo-splits-transactions.md)
+- [A standby answered with arbitrarily old rows](standby-serves-old-rows.md)
+- [A feed missed the commits between the call and its first iteration](feed-starts-at-first-iteration.md)
 - [A failed commit named a true condition instead of its exceeded bound](true-condition-reported-as-failed.md)
 - [An intact disk was taken for a reverted one after a crash just after its start](intact-disk-reverted-after-second-crash.md) (open)
 - [Beside a dead node, a rebuilt node stays untrusted, so moving one directory stops a single site](rebuilt-node-stays-untrusted.md) (open)
@@ -36,7 +38,7 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [A bulk delete below `min_free_disk` fills the disk](bulk-delete-fills-disk.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)
 - [A `node remove` that lacked the override left the lag limit lifted](removal-without-override-lifts-lag-limit.md)
-- [Two feeds dated a commit microseconds apart](feeds-date-commit-differently.md) (open)
+- [Two feeds dated a commit microseconds apart](feeds-date-commit-differently.md)
 - [A feed expired before it had asked every node of the other site, or waited for that site without a stall](feed-skips-remote-nodes.md)
 - [Slow Java callbacks take one thread each](java-callback-threads-unbounded.md)
 - [A feed reported an expired history without having asked the other site](feed-expires-before-asking-other-site.md)

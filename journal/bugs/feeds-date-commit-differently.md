@@ -27,10 +27,10 @@ The tester's load with repeated switchovers then had no difference among 27,788 
 
 **Rejected on paper.** Raising a record by any amount would keep the time of a clock that was an hour ahead for an hour after its correction.
 
-**Open.** A wrong clock that the other clocks do not correct, and that steps back by 0.1 s or more, still makes feeds differ around that step.
-A replay has fetched the records after the step, and dates the commits before it earlier than a live feed has. Only a unit test of the merger shows that, with a step of 1 s.
+**Second fix.** A clock that the others do not correct, and that stepped back by 0.1 s or more, still made feeds differ. A replay had fetched the records after the step, and dated the commits before it earlier than a live feed had.
+After a step of up to a minute, the records' times now advance at half rate until the clock has caught up. Holding them constant would give many commits one time. A larger step is a stated limit.
 
-**Cost.** After a small step back, commits share the previous record's time for less than 0.1 s. No format changes. Leaders and replicas of earlier releases keep both faults.
+**Cost.** After a small step back, commits are dated late for twice the step. No format changes. Leaders and replicas of earlier releases keep both faults.
 
 **Tests.** `shard`: `TestCloseTimesAscendUnlessClockIsCorrected` and `TestFeedThatStartsAtEndOfHistoryGetsItsTime`. `changehistory`: `TestEmptyIntervalIsAnsweredOnlyOnceReplayHasReachedIt`. Each has a mutant.
-`feed`: the expected failure `TestFeedsAgreeOnCommitTimesAroundClockStep`.
+`feed`: `TestFeedsAgreeOnCommitTimesAroundClockStep`.

@@ -1,6 +1,6 @@
 # A replaced standby that hears of no replacement serves its frozen rows
 
-This bug is fixed for a standby that reaches the witness, and open for one that reaches neither arbiter.
+A standby that reaches neither arbiter cannot learn of its replacement. It now [refuses reads by their age](standby-serves-old-rows.md).
 
 **Found by** an independent tester (a model), on [the clients' choice of a standby](new-client-reads-replaced-standby.md).
 
@@ -10,7 +10,7 @@ This bug is fixed for a standby that reaches the witness, and open for one that 
 **Partial fix.** `standby attach` takes the old standby out of the arbiter record, and the witness passes that record on, but the standby believed only a detachment from the primary.
 It now also refuses reads and feeds once its record names another standby than the primary's last summary did.
 
-**Why the rest stays.**
+**Why it cannot refuse at once.**
 
 1. In run A, the standby is suspended and paused, the primary is lost, and the standby resumes. It has the only copy of the data.
 2. Run B is the same, except that `standby attach` runs during the pause. That command must work while the old standby is silent, because it replaces lost sites.
@@ -19,4 +19,4 @@ It now also refuses reads and feeds once its record names another standby than t
 The same holds if the suspension also falls into the pause, with the override. So a fix must stop the reads of every standby that has paused or restarted since its primary fell silent, and that reaches no witness.
 Those are the reads with which an operator inspects or exports the last copy, as the runbook of `site detach` does with `export --standby`. They would be refused to avoid an answer that P5 permits, so that rule was not built.
 
-**Tests.** `TestStandbyLearnsOfItsReplacementFromWitness` in `sim`, with its mutant. The scenario `isolated-replaced-standby-serves-reads` is an expected failure.
+**Tests.** `TestStandbyLearnsOfItsReplacementFromWitness` in `sim`, with its mutant. The scenario `isolated-replaced-standby-serves-reads` checks the refusal by age.

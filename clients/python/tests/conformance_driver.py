@@ -27,6 +27,7 @@ ERROR_NAMES: dict[type[Exception], str] = {
     plimsoll.PermissionDeniedError: "permission_denied",
     plimsoll.HistoryExpiredError: "history_expired",
     plimsoll.HistoryDivergedError: "history_diverged",
+    plimsoll.StandbyBehindError: "standby_behind",
     plimsoll.ClosedError: "closed",
 }
 
@@ -111,6 +112,7 @@ class Driver:
     def run_request(self, request: Message) -> Message:
         timeout, steps, standby = request["timeout_ms"] / 1000, request.get("steps", []), bool(request.get("standby"))
         point = plimsoll.ReadPoint(int(request.get("timestamp", 0)), int(request.get("timeline", 0)))
+        max_age = plimsoll.ANY_AGE if request.get("any_age") else request.get("max_age_ms", 0) / 1000 or None
         match request["op"]:
             case "open":
                 self.client = plimsoll.Client(
@@ -134,12 +136,14 @@ class Driver:
                 return self.client.view(
                     lambda view: {"reads": run_steps(view, steps)} | encode_point(view.get_read_point()),
                     standby=standby,
+                    max_age=max_age,
                     timeout=timeout,
                 )
             case "wait_for_standby":
                 self.client.wait_for_standby(plimsoll.Result(None, point.timestamp, point.timeline), timeout=timeout)
             case "open_snapshot":
-                snapshot = self.snapshots[request["id"]] = self.client.open_snapshot(standby=standby, timeout=timeout)
+                snapshot = self.client.open_snapshot(standby=standby, max_age=max_age, timeout=timeout)
+                self.snapshots[request["id"]] = snapshot
                 return encode_point(snapshot.read_point)
             case "read_snapshot":
                 return {"reads": run_steps(self.snapshots[request["snapshot"]], steps)}

@@ -177,3 +177,14 @@ def test_feed_resumes_after_each_transaction(db: Client) -> None:
 def test_invalid_argument(db: Client, call: Callable[[Any], object]) -> None:
     with pytest.raises(plimsoll.InvalidArgumentError):
         call(db)
+
+
+def test_feed_starts_at_the_call(db: Client) -> None:
+    feed = db.watch(prefix=b"late/")
+    db.put(b"late/first", b"")
+    # The client learns of later epochs meanwhile.
+    time.sleep(3)
+    db.put(b"late/second", b"")
+    with contextlib.closing(feed):
+        first = next(transaction for batch in feed for transaction in batch.transactions)
+    assert first.mutations[0].key == b"late/first"

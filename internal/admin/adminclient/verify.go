@@ -73,7 +73,7 @@ func VerifyReplicas(ctx context.Context, config client.Config, sites []string) (
 	}
 	first, store := connections[0].Status, plimsollv1.NewKeyValueClient(connections[0].ClientConn)
 	pin, err := store.PinSnapshot(ctx, &plimsollv1.PinSnapshotRequest{
-		ReadPoint: &plimsollv1.ReadPoint{Standby: first.Role == plimsollv1.SiteRole_STANDBY}, TtlMs: uint64(timing.VerificationPinTTL.Milliseconds()), Label: "verify",
+		ReadPoint: &plimsollv1.ReadPoint{Standby: first.Role == plimsollv1.SiteRole_STANDBY, AnyAge: true}, TtlMs: uint64(timing.VerificationPinTTL.Milliseconds()), Label: "verify",
 		Unconfirmed: true,
 	})
 	if err != nil {

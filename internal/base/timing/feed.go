@@ -6,6 +6,8 @@ import "time"
 const (
 	// MaxCloseGap is how long after the preceding close record a commit is dated at most.
 	MaxCloseGap = 100 * time.Millisecond
+	// MaxAbsorbedClockStep is the largest step back that the times of commits do not follow. A larger one corrects a clock whose time must not persist.
+	MaxAbsorbedClockStep = time.Minute
 	// FeedPollInterval is the time between the requests to one shard of a feed that has caught up.
 	FeedPollInterval = 20 * time.Millisecond
 	// FeedRetryDelay precedes a request to another replica of the shard.

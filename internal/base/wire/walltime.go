@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+)
 
 // ClampWallTime returns wallTime in Unix nanoseconds, changed by the least amount that puts its origin between minOrigin and
 // maxOrigin. The origin is the wall time at which the monotonic time now was zero. A zero maxOrigin means no bounds.
@@ -9,4 +13,13 @@ func ClampWallTime(wallTime time.Time, now time.Duration, minOrigin, maxOrigin i
 		return wallTime.UnixNano()
 	}
 	return min(max(wallTime.UnixNano(), minOrigin+int64(now)), maxOrigin+int64(now))
+}
+
+// AdvanceCloseTime returns the wall time of a close record, given the clock's reading and the previous record's time, elapsed earlier.
+// Feeds agree on a commit's time only if these ascend. So after a step back, they advance at half rate until the clock has caught up.
+func AdvanceCloseTime(reading, previous int64, elapsed time.Duration) int64 {
+	if previous-reading > int64(timing.MaxAbsorbedClockStep) {
+		return reading
+	}
+	return max(reading, previous+int64(elapsed/2))
 }

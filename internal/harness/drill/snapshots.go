@@ -42,7 +42,7 @@ func runPinnedSnapshots(t *trial) {
 		t.fillDeltas()
 		readerSnapshots = t.takeAllPins(reader)
 		for _, isStandby := range []bool{false, true} {
-			snapshot, err := t.database.OpenSnapshot(t.ctx, client.SnapshotOptions{Standby: isStandby, TTL: time.Hour, Label: "drill"})
+			snapshot, err := t.database.OpenSnapshot(t.ctx, client.SnapshotOptions{Standby: isStandby, MaxAge: client.AnyAge, TTL: time.Hour, Label: "drill"})
 			t.require(err)
 			snapshots = append(snapshots, digestedSnapshot{snapshot, t.digestSnapshot(snapshot)})
 		}

@@ -31,6 +31,8 @@ type ClientStore struct {
 // OpenClientStore opens clientCount independent clients, over which the
 // operations are spread at random, and two more for scans and lag samples.
 func OpenClientStore(ctx context.Context, config client.Config, clientCount int) (*ClientStore, error) {
+	// The audit and the lag samples must go on while the standby is behind.
+	config.MaxStandbyAge = client.AnyAge
 	store := &ClientStore{config: config, oneShots: sync.Pool{New: func() any { return new(client.OneShot) }}}
 	for range clientCount + 2 {
 		opened, err := client.Open(ctx, config)

@@ -192,7 +192,7 @@ func (o operator) changeLink(flags ...string) {
 func (o operator) readAllRows(database *client.Client, isStandby bool) (rows []history.Row) {
 	o.t.Helper()
 	o.waitUntil("all rows are read", func() error {
-		snapshot, err := database.OpenSnapshot(o.t.Context(), client.SnapshotOptions{Standby: isStandby})
+		snapshot, err := database.OpenSnapshot(o.t.Context(), client.SnapshotOptions{Standby: isStandby, MaxAge: client.AnyAge})
 		if err != nil {
 			return err
 		}

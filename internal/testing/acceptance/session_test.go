@@ -120,7 +120,9 @@ func (s *session) commit(ctx context.Context, name string, body func(*attempt, *
 func (s *session) view(ctx context.Context, operation *history.Operation, body func(*attempt) error) *history.Operation {
 	view := s.database.View
 	if operation.IsStandby {
-		view = s.database.ViewStandby
+		view = func(ctx context.Context, read func(*client.Txn) error) error {
+			return s.database.ViewStandbyWithMaxAge(ctx, client.AnyAge, read)
+		}
 	}
 	err := view(ctx, func(txn *client.Txn) error { return s.runAttempt(operation, txn, nil, body) })
 	s.finishOperation(ctx, operation, client.Result{}, err)

@@ -312,7 +312,7 @@ func (s *session) readCommitOnStandby(ctx context.Context, written *history.Oper
 func (s *session) readPinnedSnapshot(ctx context.Context) {
 	operation := s.startOperation("read pinned snapshot")
 	operation.IsStandby = s.random.IntN(2) == 0
-	snapshot, err := s.database.OpenSnapshot(ctx, client.SnapshotOptions{Standby: operation.IsStandby})
+	snapshot, err := s.database.OpenSnapshot(ctx, client.SnapshotOptions{Standby: operation.IsStandby, MaxAge: client.AnyAge})
 	if err == nil {
 		defer snapshot.Close()
 		err = s.runAttempt(operation, snapshotReader{snapshot, ctx}, nil, func(a *attempt) error {

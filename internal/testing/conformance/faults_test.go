@@ -66,7 +66,7 @@ func (r *historyRecorder) newObjectRead(object checker.Object) step {
 }
 
 func (r *historyRecorder) buildGroupView(group int, standby bool) (call request, objects []checker.Object) {
-	call = request{Op: "view", Standby: standby}
+	call = request{Op: "view", Standby: standby, AnyAge: standby}
 	for _, index := range r.random.Perm(objectCount) {
 		object := checker.Object{Group: group, Index: index}
 		call.Steps, objects = append(call.Steps, r.newObjectRead(object)), append(objects, object)

@@ -24,6 +24,7 @@ var errorNames = map[error]string{
 	client.ErrSnapshotExpired: "snapshot_expired", client.ErrLimitExceeded: "limit_exceeded", client.ErrOutcomeUnknown: "outcome_unknown",
 	client.ErrInvalidArgument: "invalid_argument", client.ErrUnavailable: "unavailable", client.ErrPermissionDenied: "permission_denied",
 	client.ErrHistoryExpired: "history_expired", client.ErrHistoryDiverged: "history_diverged", client.ErrClosed: "closed", errApplication: "application",
+	client.ErrStandbyBehind: "standby_behind",
 }
 
 // goDriver is the driver of the Go client.
@@ -81,7 +82,9 @@ func (g *goDriver) runRequest(ctx context.Context, call request, reply *response
 	case "view":
 		view := g.database.View
 		if call.Standby {
-			view = g.database.ViewStandby
+			view = func(ctx context.Context, read func(*client.Txn) error) error {
+				return g.database.ViewStandbyWithMaxAge(ctx, call.getMaxAge(), read)
+			}
 		}
 		return view(ctx, func(txn *client.Txn) error {
 			defer func() { reply.position = convertReadPoint(txn.ReadPoint()) }()
@@ -99,6 +102,13 @@ func (g *goDriver) runRequest(ctx context.Context, call request, reply *response
 	return err
 }
 
+func (call request) getMaxAge() time.Duration {
+	if call.AnyAge {
+		return client.AnyAge
+	}
+	return time.Duration(call.MaxAgeMs) * time.Millisecond
+}
+
 func convertReadPoint(point client.ReadPoint) position {
 	return position{uint64(point.Timestamp), uint64(point.Timeline)}
 }
@@ -109,7 +119,7 @@ func (g *goDriver) runSnapshotRequest(ctx context.Context, call request, reply *
 	snapshot := g.snapshots[call.Snapshot]
 	switch call.Op {
 	case "open_snapshot":
-		if snapshot, err = g.database.OpenSnapshot(ctx, client.SnapshotOptions{Standby: call.Standby}); err == nil {
+		if snapshot, err = g.database.OpenSnapshot(ctx, client.SnapshotOptions{Standby: call.Standby, MaxAge: call.getMaxAge()}); err == nil {
 			g.snapshots[call.ID], reply.position = snapshot, convertReadPoint(snapshot.ReadPoint())
 		}
 		return err

@@ -38,6 +38,8 @@ type request struct {
 	Token           string   `json:"token,omitempty"`
 	Steps           []step   `json:"steps,omitempty"`
 	Standby         bool     `json:"standby,omitempty"`
+	MaxAgeMs        int64    `json:"max_age_ms,omitempty"`
+	AnyAge          bool     `json:"any_age,omitempty"`
 	Snapshot        int64    `json:"snapshot,omitempty"`
 	Prefix          []byte   `json:"prefix,omitempty"`
 	Count           int      `json:"count,omitempty"`

@@ -56,7 +56,7 @@ func TestStandbyReadAfterRevert(t *testing.T) {
 		}
 		require.NoError(t, f.cluster.Kill(ids...))
 		require.NoError(t, errors.Join(f.cluster.RollBackDisk(ids[0]), f.cluster.RollBackDisk(ids[1]), f.cluster.StartNodes(ctx, ids...)))
-		read := request{Op: "view", Standby: true, Steps: []step{newGet("reverted")}, TimeoutMs: time.Second.Milliseconds() / 2}
+		read := request{Op: "view", Standby: true, AnyAge: true, Steps: []step{newGet("reverted")}, TimeoutMs: time.Second.Milliseconds() / 2}
 		poller.WaitUntil(t, "a standby read reports the rollback", func() bool {
 			reply := f.sendRequest(read)
 			require.Contains(t, []string{"unavailable", "history_diverged"}, reply.Error, reply.Message)
@@ -64,6 +64,28 @@ func TestStandbyReadAfterRevert(t *testing.T) {
 		})
 		read.TimeoutMs = 0
 		requireReads(t, f.requireSuccess(t, read), "")
+	})
+}
+
+func TestStaleStandbyNeedsAcceptableAge(t *testing.T) {
+	runForEachClient(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1, LagLimit: 3 * time.Second}, func(t *testing.T, f fixture) {
+		t.Helper()
+		wait := request{Op: "wait_for_standby", position: f.runSteps(t, "commit", newPut("key", "value")).position}
+		f.requireSuccess(t, wait)
+		snapshot := f.requireSuccess(t, request{Op: "open_snapshot", Standby: true, MaxAgeMs: time.Minute.Milliseconds()})
+		f.waitForCommand(t, "local", "link", "--cut")
+		steps := []step{newGet("key")}
+		poller.WaitUntil(t, "the standby refuses a read", func() bool {
+			return f.sendRequest(request{Op: "view", Standby: true, Steps: steps}).Error == "standby_behind"
+		})
+		for _, op := range []string{"view", "open_snapshot"} {
+			require.Equal(t, "standby_behind", f.sendRequest(request{Op: op, Standby: true, Steps: steps}).Error)
+			require.Equal(t, "standby_behind", f.sendRequest(request{Op: op, Standby: true, Steps: steps, MaxAgeMs: 1000}).Error)
+			f.requireSuccess(t, request{Op: op, Standby: true, Steps: steps, MaxAgeMs: time.Hour.Milliseconds()})
+			f.requireSuccess(t, request{Op: op, Standby: true, Steps: steps, AnyAge: true})
+		}
+		requireReads(t, f.requireSuccess(t, request{Op: "read_snapshot", Snapshot: snapshot.ID, Steps: steps}), "key=value")
+		f.requireSuccess(t, wait)
 	})
 }
 

@@ -21,7 +21,11 @@ func TestCopyOfStaleStandbyNeedsAcceptableAge(t *testing.T) {
 	c.run("local", "link", "--cut")
 	c.waitForFailure("--max-age", "export", "--standby")
 	// Only the error of a failed command has its stderr.
-	c.expectFailure("Warning: the standby's state is", "get", "--standby", "order/2")
+	c.expectFailure("The standby's state is", "get", "--standby", "--max-age", "0", "order/2")
+	for _, command := range []string{"get", "scan"} {
+		c.expectFailure("--max-age 0", command, "--standby", "order/1")
+		c.expectOutput("accepted", command, "--standby", "--max-age", "1h", "order/1")
+	}
 	// A restarted standby must still know the age of its state.
 	c.run("local", "restart", "west")
 	c.waitForOutput("observers vouch", "status")

@@ -20,6 +20,16 @@ var defaultMutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "P5 a standby serves a cut above the maximum age", test: "TestStandbyRefusesReadPointAboveMaximumAge",
+		original:    `uint64(age.Milliseconds()) > maxAgeMs`,
+		replacement: `false`,
+	},
+	{
+		name: "P5 a cut's age trusts the primary's clock", test: "TestCutThatStandsStillAgesWhateverThePrimaryClockSays",
+		original:    `c.env.WallTime().Add(c.riseTime-c.env.Now()).UnixNano()`,
+		replacement: `progress.GetVisibleWallTime()`,
+	},
+	{
 		name: "Backup: the retention is shortened without a confirmation", test: "TestLocationKeepsItsRetention",
 		original:    `case requested < stored:`,
 		replacement: `case false:`,

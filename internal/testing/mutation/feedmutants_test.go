@@ -6,8 +6,8 @@ func init() { mutants = append(mutants, feedMutants...) }
 var feedMutants = []mutant{
 	{
 		name: "feed: close times descend", test: "TestCloseTimesAscendUnlessClockIsCorrected",
-		original:    `wallTime = max(wallTime, previous)`,
-		replacement: `_ = previous`,
+		original:    `max(reading, previous+int64(elapsed/2))`,
+		replacement: `reading`,
 	},
 	{
 		name: "feed: a shard without later samples does not date the start", test: "TestFeedThatStartsAtEndOfHistoryGetsItsTime",

@@ -21,7 +21,7 @@ func runWithStandbySnapshot(t *testing.T, script func(s *simulation, c *client, 
 			result := runScript(options, func(s *simulation, p *process) {
 				p.sleep(3 * time.Second)
 				c := &client{sim: s, process: p, primarySite: east}
-				request := &pb.PinSnapshotRequest{ReadPoint: &pb.ReadPoint{Standby: true}, TtlMs: uint64(time.Hour.Milliseconds())}
+				request := &pb.PinSnapshotRequest{ReadPoint: &pb.ReadPoint{Standby: true, AnyAge: true}, TtlMs: uint64(time.Hour.Milliseconds())}
 				response := c.callMachine(s.listMachines(west)[0], &pb.Request{PinSnapshot: request})
 				if response.GetPinSnapshot() == nil {
 					s.fail(snapshotWaitCheck, "PinSnapshot got {%v}", response)

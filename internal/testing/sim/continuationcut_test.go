@@ -30,7 +30,7 @@ func TestStandbyServesNoLostMinTimestampBeforeContinuation(t *testing.T) {
 		s.restoreSite(p, machines, backups)
 		s.waitForCondition(p, "the continuation", func() bool { return s.monitor.siteStates[east].GetClientTimeline() != lost.Timeline })
 		read := func() *pb.Response {
-			point := &pb.ReadPoint{Standby: true, Timeline: lost.Timeline, MinTimestamp: lost.Timestamp}
+			point := &pb.ReadPoint{Standby: true, AnyAge: true, Timeline: lost.Timeline, MinTimestamp: lost.Timestamp}
 			return s.callOnce(p, s.listMachines(west)[0], &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{key}, ReadPoint: point}})
 		}
 		if response := read(); response.GetGet() != nil {

@@ -73,7 +73,7 @@ func TestSiteBehindCutLinkResolvesAndServesNobody(t *testing.T) {
 		p.sleep(maxInDoubtTime)
 		for _, site := range []string{east, west} {
 			s.requireResolvedSite(site)
-			m, read := s.listMembers(site)[0], &pb.GetRequest{Keys: [][]byte{formatKey(paddingPrefix, 0)}, ReadPoint: &pb.ReadPoint{Standby: site == west}}
+			m, read := s.listMembers(site)[0], &pb.GetRequest{Keys: [][]byte{formatKey(paddingPrefix, 0)}, ReadPoint: &pb.ReadPoint{Standby: site == west, AnyAge: true}}
 			response := s.callUnrecorded(p, m, &pb.Request{Get: read})
 			if !strings.Contains(response.GetError().GetMessage(), wire.UnvouchedDiskReason) || m.getStatus().Available {
 				s.fail("unvouched node", "node %d has answered a read with {%v}, expected it to wait for the other site", m.settings.ID, response)

@@ -243,7 +243,7 @@ func (c *client) readStandby() {
 	if !c.sim.hasStandby() {
 		return
 	}
-	point := c.readSnapshot(&pb.ReadPoint{Standby: true, Timeline: c.standbyPoint.GetTimeline(), MinTimestamp: c.standbyPoint.GetTimestamp()})
+	point := c.readSnapshot(&pb.ReadPoint{Standby: true, AnyAge: true, Timeline: c.standbyPoint.GetTimeline(), MinTimestamp: c.standbyPoint.GetTimestamp()})
 	if c.standbyPoint = point; point != nil && c.sim.drawChance(0.2) {
 		c.maybeDelay()
 		c.readSnapshot(point)

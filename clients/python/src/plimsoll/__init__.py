@@ -15,16 +15,19 @@ from ._errors import (
     PermissionDeniedError,
     PlimsollError,
     SnapshotExpiredError,
+    StandbyBehindError,
     ThrottledError,
     UnavailableError,
 )
 from ._feed import ChangeBatch, CommittedTransaction, Mutation
+from ._reader import ANY_AGE
 from ._snapshot import Snapshot
 from ._transaction import Transaction
 from ._types import Range, ReadPoint, Result, Row
 from ._writes import MAX_KEY_BYTES, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE_BYTES, OneShot
 
 __all__ = [
+    "ANY_AGE",
     "MAX_KEY_BYTES",
     "MAX_TRANSACTION_BYTES",
     "MAX_TRANSACTION_KEYS",
@@ -52,6 +55,7 @@ __all__ = [
     "Row",
     "Snapshot",
     "SnapshotExpiredError",
+    "StandbyBehindError",
     "ThrottledError",
     "Transaction",
     "UnavailableError",

@@ -15,7 +15,7 @@ from ._locks import Locks
 from ._pool import Pool
 from ._proto import feed_pb2
 from ._proto import kv_pb2 as pb
-from ._reader import Reader, StandbyFloor
+from ._reader import ANY_AGE, Reader, StandbyFloor
 from ._retry import Retrier, clamp_duration
 from ._snapshot import Snapshot
 from ._transaction import Transaction
@@ -76,13 +76,20 @@ class Client:
             raise
 
     def view[T](
-        self, function: Callable[[Transaction], T], *, standby: bool = False, timeout: float | None = None
+        self,
+        function: Callable[[Transaction], T],
+        *,
+        standby: bool = False,
+        max_age: float | None = None,
+        timeout: float | None = None,
     ) -> T:
         """Run function, possibly several times, on a read-only snapshot, and return its result.
 
         A snapshot of the standby is a prefix of the commit order, and no older than this Client's earlier ones.
+        One that may be older than max_age seconds, by default the lag limit, raises StandbyBehindError. See ANY_AGE.
         """
-        return self._run_attempts(function, None, self._floor if standby else None, timeout, SentCommit()).value
+        floor = self._floor if standby else None
+        return self._run_attempts(function, None, floor, timeout, SentCommit(), max_age).value
 
     def commit(self, transaction: OneShot, *, timeout: float | None = None) -> Result[None]:
         """Commit a one-shot transaction, normally in one round trip. transaction is not modified."""
@@ -109,7 +116,7 @@ class Client:
 
         If the transaction wrote nothing, wait for all that it can have read, and raise that if its timeline has ended.
         """
-        reader = Reader(self._pool, self._create_retrier(timeout), self._floor)
+        reader = Reader(self._pool, self._create_retrier(timeout), self._floor, ANY_AGE)
         reader.minimum = ReadPoint(commit.commit_timestamp, commit.timeline)
         if commit.timeline and not commit.commit_timestamp:
             reader.minimum = Reader(self._pool, reader.retrier).fetch_read_point()
@@ -123,6 +130,7 @@ class Client:
         self,
         *,
         standby: bool = False,
+        max_age: float | None = None,
         ttl: float = 60.0,
         label: str = "",
         unconfirmed: bool = False,
@@ -131,10 +139,11 @@ class Client:
         """Pin the latest state for reads that take over 5 s. The pin outlives this process by ttl seconds.
 
         Unless unconfirmed is set, a snapshot of the primary first waits until the standby has it.
+        max_age is as in view, and applies only to this call.
         """
         if (ttl := clamp_duration("ttl", ttl)) < _MIN_SNAPSHOT_TTL:
             raise InvalidArgumentError(f"ttl is {ttl} s, the minimum is {_MIN_SNAPSHOT_TTL} s")
-        reader = Reader(self._pool, self._create_retrier(timeout), self._floor if standby else None)
+        reader = Reader(self._pool, self._create_retrier(timeout), self._floor if standby else None, max_age)
         with _convert_argument_errors():
             request = pb.PinSnapshotRequest(ttl_ms=int(ttl * 1000), label=label, unconfirmed=unconfirmed)
         return Snapshot(reader, request, self._timeout)
@@ -156,7 +165,7 @@ class Client:
     ) -> Generator[ChangeBatch]:
         """Iterate over the committed transactions in commit order, without gaps or duplicates.
 
-        At most one of resume_token, after and start_time sets the start, which otherwise is the first iteration step.
+        At most one of resume_token, after and start_time sets the start, which otherwise is this call.
         standby prefers that site. With unconfirmed, a forced promotion can lose what was delivered.
         The iteration fails once no node has served it for timeout seconds.
         """
@@ -201,13 +210,14 @@ class Client:
         floor: StandbyFloor | None,
         timeout: float | None,
         sent: SentCommit,
+        max_age: float | None = None,
     ) -> Result[T]:
         retrier = self._create_retrier(timeout)
         attempt_count = 0
         while True:
             attempt_count += 1
             start_time = time.monotonic()
-            transaction = Transaction(Reader(self._pool, retrier, floor), locks)
+            transaction = Transaction(Reader(self._pool, retrier, floor, max_age), locks)
             try:
                 value = transaction._run_function(function, sent.is_upload_slow)
                 return transaction._commit_writes(value, locks, attempt_count, sent) if locks else Result(value)

@@ -59,6 +59,10 @@ class HistoryDivergedError(PlimsollError):
     fork_timestamp = 0
 
 
+class StandbyBehindError(PlimsollError):
+    """The standby's state may be older than the max_age of the read."""
+
+
 class ClosedError(PlimsollError):
     """The Client, Snapshot or Transaction has ended, or this process was forked from one that had used a Client."""
 
@@ -90,6 +94,7 @@ _ERROR_TYPES: dict[int, type[PlimsollError]] = {
     pb.Error.UNAUTHENTICATED: PermissionDeniedError,
     pb.Error.HISTORY_EXPIRED: HistoryExpiredError,
     pb.Error.HISTORY_DIVERGED: HistoryDivergedError,
+    pb.Error.STANDBY_BEHIND: StandbyBehindError,
 }
 
 

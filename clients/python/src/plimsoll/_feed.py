@@ -66,8 +66,15 @@ class ChangeBatch:
 def watch_changes(
     pool: Pool, request: feed_pb2.WatchRequest, prefers_standby: bool, timeout: float
 ) -> Generator[ChangeBatch]:
+    """Fix the start at once. A generator's body would run only at the first iteration step."""
     pool.check_open()
     _fix_start(pool, request)
+    return _read_batches(pool, request, prefers_standby, timeout)
+
+
+def _read_batches(
+    pool: Pool, request: feed_pb2.WatchRequest, prefers_standby: bool, timeout: float
+) -> Generator[ChangeBatch]:
     retrier: Retrier | None = None
     route = None
     standby, has_started, was_refused = prefers_standby, False, False

@@ -3,6 +3,7 @@
 import bisect
 import contextlib
 import itertools
+import math
 import threading
 from collections.abc import Iterator, Sequence
 
@@ -17,10 +18,12 @@ from ._errors import (
 )
 from ._pool import Pool
 from ._proto import kv_pb2 as pb
-from ._retry import Retrier
+from ._retry import Retrier, clamp_duration
 from ._types import Range, ReadPoint, Row, encode_range
 from ._writes import check_key
 
+# As the max_age of a standby read, this accepts a state of any age.
+ANY_AGE = math.inf
 _MAX_KEYS_PER_GET = 10_000
 _MAX_KEY_BYTES_PER_GET = 4 << 20
 EPOCH_SHIFT = 16
@@ -65,10 +68,18 @@ class StandbyFloor:
 class Reader:
     """Reads at the point that its first response fixes. With a floor, it reads the standby."""
 
-    def __init__(self, pool: Pool, retrier: Retrier, floor: StandbyFloor | None = None) -> None:
+    def __init__(
+        self, pool: Pool, retrier: Retrier, floor: StandbyFloor | None = None, max_age: float | None = None
+    ) -> None:
         self.pool = pool
         self.retrier = retrier
         self.point = pb.ReadPoint(standby=floor is not None)
+        if max_age is not None and floor is None:
+            raise InvalidArgumentError("max_age needs standby=True")
+        if max_age == ANY_AGE:
+            self.point.any_age = True
+        elif max_age is not None:
+            self.point.max_age_ms = math.ceil(clamp_duration("max_age", max_age) * 1000)
         # A commit that a standby read must include.
         self.minimum = ReadPoint(0, 0)
         self._floor = floor
@@ -160,9 +171,9 @@ class Reader:
         if self.minimum.timestamp and self.minimum.timeline not in (0, timeline):
             # Only the node knows whether its timeline has inherited the commit.
             timeline, floor_timestamp = self.minimum.timeline, 0
-        return pb.ReadPoint(
-            timeline=timeline, standby=self.point.standby, min_timestamp=max(self.minimum.timestamp, floor_timestamp)
-        )
+        point = pb.ReadPoint(timeline=timeline, min_timestamp=max(self.minimum.timestamp, floor_timestamp))
+        point.MergeFrom(self.point)
+        return point
 
     def _adopt_point(self, point: pb.ReadPoint) -> None:
         if not self.point.timestamp:
@@ -174,7 +185,7 @@ class Reader:
         """Precede the first standby read on a timeline, and fail once if that lacks the floor of the previous one."""
         if not timestamp:
             return
-        reader = Reader(self.pool, self.retrier, floor)
+        reader = Reader(self.pool, self.retrier, floor, ANY_AGE)
         reader.minimum, reader._checks_floor = ReadPoint(timestamp, timeline), True
         try:
             reader.fetch_read_point()

@@ -10,6 +10,7 @@ from ._errors import (
     InvalidArgumentError,
     PlimsollError,
     SnapshotExpiredError,
+    StandbyBehindError,
     ThrottledError,
     UnavailableError,
 )
@@ -20,9 +21,10 @@ _BACKOFF_BOUNDS: dict[type[PlimsollError], tuple[float, float]] = {
     UnavailableError: (0.01, 0.25),
     ThrottledError: (0.02, 1.0),
     SnapshotExpiredError: (0.25, 0.5),
+    StandbyBehindError: (0.01, 0.05),
 }
-# This stops a transaction that always outlives its snapshot.
-_MAX_EXPIRED_RETRIES = 3
+# This stops a transaction that always outlives its snapshot, and a read of a standby whose nodes are all behind.
+_MAX_LIMITED_RETRIES = 3
 # About three years. gRPC's deadlines and the timeouts of threading overflow at a few hundred.
 _MAX_DURATION = 1e8
 
@@ -59,7 +61,7 @@ class Retrier:
             raise self._last_error
         self._last_error = error
         count = self._failure_counts[error_type] = self._failure_counts.get(error_type, 0) + 1
-        is_exhausted = error_type is SnapshotExpiredError and count > _MAX_EXPIRED_RETRIES
+        is_exhausted = error_type in (SnapshotExpiredError, StandbyBehindError) and count > _MAX_LIMITED_RETRIES
         if error_type not in _BACKOFF_BOUNDS or is_exhausted:
             raise error
         minimum, maximum = _BACKOFF_BOUNDS[error_type]

@@ -141,7 +141,7 @@ func (w *baseWriter) pinSnapshot(ctx context.Context, isStandby bool, minimum cl
 	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
 	defer cancel()
 	for {
-		source, err := w.db.OpenSnapshot(ctx, client.SnapshotOptions{Standby: isStandby, Unconfirmed: true, Label: "continuous backup"})
+		source, err := w.db.OpenSnapshot(ctx, client.SnapshotOptions{Standby: isStandby, MaxAge: client.AnyAge, Unconfirmed: true, Label: "continuous backup"})
 		if err != nil || source.ReadPoint().Timestamp >= minimum {
 			return source, err
 		}

@@ -53,6 +53,8 @@ func StartObserver(ctx context.Context, config client.Config, namespace string) 
 	if err != nil {
 		return nil, err
 	}
+	// The check of the lag limit needs the reads of a standby that is behind.
+	config.MaxStandbyAge = client.AnyAge
 	database, err := client.Open(ctx, config)
 	if err != nil {
 		return nil, err

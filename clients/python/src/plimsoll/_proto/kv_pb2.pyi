@@ -19,7 +19,7 @@ STANDBY: SiteRole
 FENCED: SiteRole
 
 class ReadPoint(_message.Message):
-    __slots__ = ("timestamp", "timeline", "standby", "min_timestamp", "pinned", "age_ms", "pin_id", "binding", "lock_priority")
+    __slots__ = ("timestamp", "timeline", "standby", "min_timestamp", "pinned", "age_ms", "pin_id", "binding", "lock_priority", "max_age_ms", "any_age")
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     TIMELINE_FIELD_NUMBER: _ClassVar[int]
     STANDBY_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +29,8 @@ class ReadPoint(_message.Message):
     PIN_ID_FIELD_NUMBER: _ClassVar[int]
     BINDING_FIELD_NUMBER: _ClassVar[int]
     LOCK_PRIORITY_FIELD_NUMBER: _ClassVar[int]
+    MAX_AGE_MS_FIELD_NUMBER: _ClassVar[int]
+    ANY_AGE_FIELD_NUMBER: _ClassVar[int]
     timestamp: int
     timeline: int
     standby: bool
@@ -38,7 +40,9 @@ class ReadPoint(_message.Message):
     pin_id: int
     binding: LeaderBinding
     lock_priority: int
-    def __init__(self, timestamp: _Optional[int] = ..., timeline: _Optional[int] = ..., standby: _Optional[bool] = ..., min_timestamp: _Optional[int] = ..., pinned: _Optional[bool] = ..., age_ms: _Optional[int] = ..., pin_id: _Optional[int] = ..., binding: _Optional[_Union[LeaderBinding, _Mapping]] = ..., lock_priority: _Optional[int] = ...) -> None: ...
+    max_age_ms: int
+    any_age: bool
+    def __init__(self, timestamp: _Optional[int] = ..., timeline: _Optional[int] = ..., standby: _Optional[bool] = ..., min_timestamp: _Optional[int] = ..., pinned: _Optional[bool] = ..., age_ms: _Optional[int] = ..., pin_id: _Optional[int] = ..., binding: _Optional[_Union[LeaderBinding, _Mapping]] = ..., lock_priority: _Optional[int] = ..., max_age_ms: _Optional[int] = ..., any_age: _Optional[bool] = ...) -> None: ...
 
 class LeaderBinding(_message.Message):
     __slots__ = ("shard", "leader_token", "has_pending_writes", "pending_fetch")
@@ -372,6 +376,7 @@ class Error(_message.Message):
         UNAUTHENTICATED: _ClassVar[Error.Code]
         HISTORY_EXPIRED: _ClassVar[Error.Code]
         HISTORY_DIVERGED: _ClassVar[Error.Code]
+        STANDBY_BEHIND: _ClassVar[Error.Code]
     CODE_UNSPECIFIED: Error.Code
     CONFLICT: Error.Code
     CONDITION_FAILED: Error.Code
@@ -386,6 +391,7 @@ class Error(_message.Message):
     UNAUTHENTICATED: Error.Code
     HISTORY_EXPIRED: Error.Code
     HISTORY_DIVERGED: Error.Code
+    STANDBY_BEHIND: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]

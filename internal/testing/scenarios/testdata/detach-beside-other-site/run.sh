@@ -36,7 +36,7 @@ check_step "the new replicas differ" run_detached_cli verify
 ! run_cli promote --force --site west --allow-unreported-loss --allow-fewer-replicas >"$directory/step.log" 2>&1 || report_failure "both sites accept writes"
 grep --quiet 'has been detached' "$directory/step.log" || report_failure "the promotion fails for another reason: $(get_last_line)"
 has_value standby-only value --standby || report_failure "the standby no longer serves its commit"
-! run_cli get marker --standby >/dev/null 2>&1 || report_failure "the standby follows the new deployment"
+! run_cli get marker --standby --max-age 0 >/dev/null 2>&1 || report_failure "the standby follows the new deployment"
 
 stop_detached_nodes
 detached=$directory/detached-west

@@ -6,7 +6,7 @@ source "$(dirname "$0")/../lib/common.sh" || exit 2
 
 new_config=$cluster/new.toml
 run_new_cli() { timeout 20 "$binary" --config "$new_config" "$@"; }
-has_standby_value() { [ "$(run_new_cli get --timeout 3s --standby order/1)" = "$1" ]; }
+has_standby_value() { [ "$(run_new_cli get --timeout 3s --standby --max-age 0 order/1)" = "$1" ]; }
 is_limit_in_force() { run_new_cli status | grep -q 'Standby lag.*(limit'; }
 copy_primary() {
 	run_step run_cli local pause 1

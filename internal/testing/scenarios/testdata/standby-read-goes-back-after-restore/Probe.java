@@ -10,7 +10,7 @@ public final class Probe {
         Thread.sleep(100);
       }
       try {
-        System.out.println(label + " " + new String(db.viewStandby(view -> view.get("invoice/1".getBytes())).orElseThrow().value()));
+        System.out.println(label + " " + new String(db.withMaxAge(Client.ANY_AGE).viewStandby(view -> view.get("invoice/1".getBytes())).orElseThrow().value()));
       } catch (PlimsollException failure) {
         System.out.println(label + " " + (failure.getKind() == ErrorKind.HISTORY_DIVERGED ? "diverged" : failure));
       }

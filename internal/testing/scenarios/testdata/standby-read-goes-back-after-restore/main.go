@@ -23,7 +23,7 @@ func main() {
 			time.Sleep(100 * time.Millisecond)
 		}
 		var value client.Value
-		err := db.ViewStandby(ctx, func(txn *client.Txn) (err error) {
+		err := db.ViewStandbyWithMaxAge(ctx, client.AnyAge, func(txn *client.Txn) (err error) {
 			value, err = txn.Get([]byte("invoice/1"))
 			return err
 		})

@@ -11,6 +11,6 @@ with plimsoll.Client(sys.argv[1]) as db:
         while label == "second" and not Path(sys.argv[2]).exists():
             time.sleep(0.1)
         try:
-            print(label, db.view(lambda transaction: transaction.get(b"invoice/1"), standby=True).decode())
+            print(label, db.view(lambda transaction: transaction.get(b"invoice/1"), standby=True, max_age=plimsoll.ANY_AGE).decode())
         except plimsoll.HistoryDivergedError:
             print(label, "diverged")

@@ -36,7 +36,7 @@ func main() {
 	_, err = db.WaitForStandby(ctx, commit)
 	requireNoError(err)
 	var debit, credit client.Value
-	err = db.ViewStandby(ctx, func(txn *client.Txn) (err error) {
+	err = db.ViewStandbyWithMaxAge(ctx, client.AnyAge, func(txn *client.Txn) (err error) {
 		if debit, err = txn.Get([]byte("debit")); err != nil {
 			return err
 		}

@@ -12,14 +12,20 @@ import java.util.function.Function;
  * To keep that true, the future of an asynchronous call refuses {@code cancel} and {@code orTimeout} while its commit is in flight.
  */
 public final class Client implements AutoCloseable {
+  /** As the maximum age of a standby read, accepts a state of any age. */
+  public static final Duration ANY_AGE = Duration.ofMillis(Long.MAX_VALUE);
+
   private final Pool pool;
   private final AsyncCalls calls;
   private final Duration timeout;
+  /** Zero means the lag limit. */
+  private final Duration maxAge;
 
-  private Client(Pool pool, AsyncCalls calls, Duration timeout) {
+  private Client(Pool pool, AsyncCalls calls, Duration timeout, Duration maxAge) {
     this.pool = pool;
     this.calls = calls;
     this.timeout = timeout;
+    this.maxAge = maxAge;
   }
 
   /** Connects to the endpoints of config, and discovers the other nodes. */
@@ -31,12 +37,21 @@ public final class Client implements AutoCloseable {
       pool.close();
       throw failure;
     }
-    return new Client(pool, new AsyncCalls(config.asyncThreadCount), config.timeout);
+    return new Client(pool, new AsyncCalls(config.asyncThreadCount), config.timeout, Duration.ZERO);
   }
 
   /** Returns a client with another timeout. It shares the connections of this one, so closing either closes both. */
   public Client withTimeout(Duration callTimeout) {
-    return new Client(pool, calls, callTimeout);
+    return new Client(pool, calls, callTimeout, maxAge);
+  }
+
+  /**
+   * Is {@link #withTimeout} for the age above which a standby read or a new standby snapshot fails with STANDBY_BEHIND.
+   * By default that is the deployment's lag limit, also while the limit is lifted. See {@link #ANY_AGE}.
+   */
+  public Client withMaxAge(Duration standbyMaxAge) {
+    Limits.checkArgument(standbyMaxAge.compareTo(Duration.ofMillis(1)) >= 0, "the maximum age is " + standbyMaxAge + ", the minimum is 1 ms");
+    return new Client(pool, calls, timeout, standbyMaxAge);
   }
 
   /**
@@ -103,10 +118,10 @@ public final class Client implements AutoCloseable {
 
   /** Pins the latest state of all shards, and renews the pin in the background. */
   public Snapshot openSnapshot(Snapshot.Options options) {
-    return new Snapshot(pool, new Operation(timeout), options, timeout);
+    return new Snapshot(pool, new Operation(timeout), options, timeout, maxAge);
   }
 
-  /** Returns a feed, which connects in its first {@link ChangeFeed#readBatch}. */
+  /** Returns a feed, which starts at this call by default, and connects in its first {@link ChangeFeed#readBatch}. */
   public ChangeFeed watch(WatchOptions options) {
     return new ChangeFeed(pool, options, timeout);
   }
@@ -126,7 +141,7 @@ public final class Client implements AutoCloseable {
   }
 
   private ReadPoint readStandbyPoint(Operation operation, ReadPoint minimum) {
-    Reader reader = new Reader(pool, true, false);
+    Reader reader = new Reader(pool, true, false).setMaxAge(ANY_AGE);
     reader.minimum = minimum.timestamp() == 0 && minimum.timeline() != 0 ? readPrimaryPoint(operation, minimum.timeline()) : minimum;
     reader.sendRead(operation, null, null, Reader::buildBegin);
     return reader.getReadPoint();
@@ -145,7 +160,7 @@ public final class Client implements AutoCloseable {
   private <T> T runView(Operation operation, boolean isStandby, Function<ReadView, T> function) {
     Retrier retrier = new Retrier(operation);
     while (true) {
-      Transaction attempt = new Transaction(operation, new Reader(pool, isStandby, false), null);
+      Transaction attempt = new Transaction(operation, new Reader(pool, isStandby, false).setMaxAge(maxAge), null);
       T value = attempt.runFunction(function);
       if (attempt.getRetryableFailure() == null) {
         return value;

@@ -24,6 +24,8 @@ public enum ErrorKind {
   HISTORY_EXPIRED,
   /** The position of a feed is above a fork, or in another history. */
   HISTORY_DIVERGED,
+  /** The standby's state may be older than the maximum age of the read. */
+  STANDBY_BEHIND,
   /** A client, transaction, snapshot or feed was used after its end. */
   CLOSED
 }

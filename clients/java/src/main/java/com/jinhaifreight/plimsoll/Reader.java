@@ -12,6 +12,8 @@ import plimsoll.v1.Kv;
 final class Reader {
   private static final int MAX_KEYS_PER_GET = 10_000;
   private static final int MAX_KEY_BYTES_PER_GET = 4 << 20;
+  /** Lets other nodes answer, because one that is cut off from its site knows only an old cut. */
+  private static final int MAX_STANDBY_BEHIND_RETRIES = 3;
 
   final Pool pool;
   /** Permits a read point that is bound to a shard's leader, which saves a round trip. */
@@ -26,6 +28,14 @@ final class Reader {
     this.pool = pool;
     this.mayBind = mayBind;
     point = Kv.ReadPoint.newBuilder().setStandby(isStandby).build();
+  }
+
+  /** Applies to the choice of a standby's read point. Zero means the lag limit. */
+  Reader setMaxAge(Duration maxAge) {
+    if (point.getStandby()) {
+      point = (maxAge.compareTo(Client.ANY_AGE) >= 0 ? point.toBuilder().setAnyAge(true) : point.toBuilder().setMaxAgeMs(maxAge.toMillis())).build();
+    }
+    return this;
   }
 
   boolean hasReadPoint() {
@@ -108,6 +118,9 @@ final class Reader {
         if (locks != null && failure.detail.getLockPriority() != 0) {
           locks.priority = failure.detail.getLockPriority();
         }
+        if (failure.getKind() == ErrorKind.STANDBY_BEHIND && retryCount < MAX_STANDBY_BEHIND_RETRIES) {
+          continue;
+        }
         if (failure.getKind() == ErrorKind.UNAVAILABLE) {
           pool.standbyFloor.needsCheck |= !floors.isEmpty();
           checkPointExists(operation, point.getStandby() && hasReadPoint() ? getReadPoint() : minimum, floors);
@@ -151,7 +164,7 @@ final class Reader {
     if (checksFloor || floors.containsKey(timeline) || !floors.containsKey(previous)) {
       return;
     }
-    Reader reader = new Reader(pool, true, false);
+    Reader reader = new Reader(pool, true, false).setMaxAge(Client.ANY_AGE);
     reader.minimum = new ReadPoint(floors.get(previous), previous);
     reader.checksFloor = true;
     try {

@@ -33,11 +33,11 @@ public final class Snapshot implements ReadView, AutoCloseable {
   private final Thread renewer = Transport.newDaemonThread(this::renewPin);
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  Snapshot(Pool pool, Operation operation, Options options, Duration timeout) {
+  Snapshot(Pool pool, Operation operation, Options options, Duration timeout, Duration maxAge) {
     Limits.checkArgument(options.ttl().toSeconds() >= 1, "ttl is " + options.ttl() + ", the minimum is 1 second");
     this.options = options;
     this.timeout = timeout;
-    reader = new Reader(pool, options.standby(), false);
+    reader = new Reader(pool, options.standby(), false).setMaxAge(maxAge);
     sendPin(operation, options.ttl());
     renewer.start();
   }

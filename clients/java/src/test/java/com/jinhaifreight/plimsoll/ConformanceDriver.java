@@ -67,7 +67,8 @@ public final class ConformanceDriver {
       sharedClient = Client.open(buildConfig(request).setTimeout(timeout));
       return;
     }
-    Client client = sharedClient.withTimeout(timeout);
+    Duration maxAge = request.getFlag("any_age") ? Client.ANY_AGE : Duration.ofMillis(request.getLong("max_age_ms"));
+    Client client = (maxAge.isZero() ? sharedClient : sharedClient.withMaxAge(maxAge)).withTimeout(timeout);
     List<Fields> steps = request.getList("steps").stream().map(step -> new Fields(step.getAsJsonObject())).toList();
     ReadPoint point = new ReadPoint(request.getLong("timestamp"), request.getLong("timeline"));
     switch (request.getText("op")) {

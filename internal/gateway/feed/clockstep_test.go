@@ -12,7 +12,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // readCommitTimes returns the times that a feed reports if each of its windows has recordsPerWindow close records.
@@ -44,15 +43,19 @@ func readCommitTimes(t *testing.T, closeTimes []int64, recordsPerWindow int) (co
 
 // checkFeedsAroundClockStep compares a live feed with a replay. The leader's clock steps back by step halfway through the close records.
 func checkFeedsAroundClockStep(t *testing.T, step time.Duration) error {
-	const recordCount, closeInterval = 40, timing.MaxCloseGap / 2
+	const recordCount, closeInterval = 100, timing.MaxCloseGap / 2
 	var closeTimes []int64
+	var reading, previous int64
 	for index := range time.Duration(recordCount) {
 		wallTime := time.Hour + index*closeInterval
 		if index >= recordCount/2 {
 			wallTime -= step
 		}
-		closeTimes = append(closeTimes, int64(wallTime))
+		reading = int64(wallTime)
+		previous = wire.AdvanceCloseTime(reading, previous, closeInterval)
+		closeTimes = append(closeTimes, previous)
 	}
+	require.Equal(t, reading, previous, "the times must return to the clock within twice the step")
 	live, replayed := readCommitTimes(t, closeTimes, 1), readCommitTimes(t, closeTimes, recordCount)
 	for index := range live {
 		if difference := time.Duration(live[index] - replayed[index]); difference != 0 {
@@ -62,8 +65,8 @@ func checkFeedsAroundClockStep(t *testing.T, step time.Duration) error {
 	return nil
 }
 
-// TestCloseTimesAscendUnlessClockIsCorrected in package shard shows that a leader logs such a step.
+// TestCloseTimesAscendUnlessClockIsCorrected in package shard shows that a leader logs these times.
 func TestFeedsAgreeOnCommitTimesAroundClockStep(t *testing.T) {
 	require.NoError(t, checkFeedsAroundClockStep(t, 0))
-	knownissue.RequireFailure(t, "^the live feed and the replay date commit .* apart", checkFeedsAroundClockStep(t, time.Second))
+	require.NoError(t, checkFeedsAroundClockStep(t, time.Second))
 }
