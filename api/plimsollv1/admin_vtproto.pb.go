@@ -70,6 +70,7 @@ func (m *SiteStatus) CloneVT() *SiteStatus {
 	r.PromotionObstacle = m.PromotionObstacle
 	r.NodeWithdrawn = m.NodeWithdrawn
 	r.RedundancyWait = m.RedundancyWait
+	r.LacksRoomForReplicas = m.LacksRoomForReplicas
 	r.PrimaryAwaitsRedundancy = m.PrimaryAwaitsRedundancy
 	r.ReadRefusal = m.ReadRefusal
 	r.WriteRefusal = m.WriteRefusal
@@ -686,6 +687,18 @@ func (m *SiteStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.LacksRoomForReplicas {
+		i--
+		if m.LacksRoomForReplicas {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.ReadOnlyReason) > 0 {
 		i -= len(m.ReadOnlyReason)
@@ -2817,6 +2830,9 @@ func (m *SiteStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LacksRoomForReplicas {
+		n += 3
+	}
 	if len(m.WaitingNodes) > 0 {
 		for _, e := range m.WaitingNodes {
 			l = e.SizeVT()
@@ -4748,6 +4764,26 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadOnlyReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRoomForReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRoomForReplicas = bool(v != 0)
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitingNodes", wireType)
@@ -10112,6 +10148,26 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReadOnlyReason = stringValue
 			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksRoomForReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksRoomForReplicas = bool(v != 0)
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitingNodes", wireType)

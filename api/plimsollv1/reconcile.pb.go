@@ -717,7 +717,7 @@ type SettleLostTransactionsRequest struct {
 	// The caller has itself checked ids against the pending entries up to the one with this ID.
 	// It spares a caller that pages through the log a scan from its start in each request.
 	CheckedUpTo string `protobuf:"bytes,5,opt,name=checked_up_to,json=checkedUpTo,proto3" json:"checked_up_to,omitempty"`
-	// For IDs that nobody has reviewed: refuse an entry that creates a row, whose client may have repeated it, or whose
+	// What `reconcile apply` sets without --allow-affected: refuse an entry that creates a row, whose client may have repeated it, or whose
 	// conditions and reads may no longer hold. Any pending entry then blocks the later ones on its keys. Excludes overwrite.
 	OnlyUnaffected bool `protobuf:"varint,6,opt,name=only_unaffected,json=onlyUnaffected,proto3" json:"only_unaffected,omitempty"`
 	// Only return the errors. With checked_up_to, the pending entries that are not in ids count as applied.

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -119,6 +120,7 @@ and a dry run warns, while it reaches that site as a working primary.
 A site with fewer replicas per shard than the old primary serves only reads until
 it has grown to that count. The command prints the window at once, and returns
 when writes work, or as soon as it knows that the replicas do not fit the site.
+If they do not, and the old primary works, it refuses beforehand.
 --allow-fewer-replicas starts writes at once, also during that wait.`,
 		Args: cobra.NoArgs,
 	}
@@ -151,6 +153,21 @@ func findSiteToPromote(ctx context.Context, p *procedureCommand, _ []string) (st
 		return (p.hasRun(pb.Procedure_SUCCEEDED)(site) || site.RedundancyWait != "") && site.Role == pb.SiteRole_PRIMARY
 	}
 	return p.findSite(ctx, "the standby", p.hasRun(pb.Procedure_RUNNING), hasRole(pb.SiteRole_STANDBY), isPromoted)
+}
+
+// checkPromotionKeepsWrites leaves the connection open for the procedure.
+func (p *procedureCommand) checkPromotionKeepsWrites(ctx context.Context, config client.Config, site string) error {
+	if p.connection == nil {
+		// After an error, the procedure tries again.
+		if p.connection, _ = adminclient.ConnectToSite(ctx, config, adminclient.SiteSelector{Name: site}); p.connection == nil {
+			return nil
+		}
+	}
+	err := adminclient.CheckPromotionKeepsWrites(ctx, config, p.connection.Status)
+	if err != nil {
+		_ = p.connection.Close()
+	}
+	return err
 }
 
 func newRejoinCommand(a *app) *cobra.Command {

@@ -57,6 +57,11 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 	if err != nil {
 		return err
 	}
+	if p.request.Kind == pb.ProcedureKind_PROMOTE && !p.request.DryRun && !p.request.AllowFewerReplicas {
+		if err := p.checkPromotionKeepsWrites(ctx, clientConfig, site); err != nil {
+			return err
+		}
+	}
 	var overrideError error
 	if p.request.Kind == pb.ProcedureKind_PROMOTE && p.request.AllowUnreportedLoss {
 		overrideError = adminclient.CheckPromotionOverride(ctx, clientConfig, site)

@@ -28,10 +28,13 @@ then exits with an error. It always refuses:
   - an entry behind a pending one on the same key, unless both add to it;
   - likewise, an entry that reached the log after a later one was applied.
 
---all applies only the entries that are provably unaffected. These need their ID:
+A client may have repeated a lost transaction, and no check can recognize every repeat.
+So --all is refused once a client has committed since the fork. "--all --dry-run" still
+classifies the entries. Review them, and pass the IDs of those that nobody has repeated.
 
-  - an entry that creates a row, because its client may have repeated it under
-    other keys. --include-inserts applies these too, and keeps the other checks;
+With --all and with IDs, an entry that creates a row needs --include-inserts, because
+its client may have repeated it under other keys. These need --allow-affected:
+
   - an entry with a key that a client has written or deleted since the fork, even
     as part of a range, because the client may have repeated the transaction;
   - an entry with a key that a commit with writes may have read or checked since
@@ -42,9 +45,9 @@ then exits with an error. It always refuses:
   - an entry that may repeat an applied entry of another failover;
   - an entry behind a pending one on the same key, even if both add to it.
 
-An ID states that you have reviewed the entry. These need --overwrite as well:
+These need --overwrite as well:
 
-  - an entry that would undo a client's write or deletion. --all --overwrite is
+  - an entry that would undo a client's write or deletion. --overwrite alone is
     enough for one without adds, conditions and reads;
   - a job's step that adds to a key, because running the job again repeats it;
   - until the old primary has rejoined or been replaced, an entry from before the
@@ -54,7 +57,8 @@ An ID is an entry's ID, or the transaction ID that a client was given. FILE has 
 to 10 million: as a list, as one column of a table, or as lines of "reconcile export".`,
 	})
 	command.Flags().BoolVar(&s.overwrite, "overwrite", false, "undo writes and deletions made since the fork")
-	command.Flags().BoolVar(&s.includesInserts, "include-inserts", false, "with --all: also apply entries that create rows")
+	command.Flags().BoolVar(&s.includesInserts, "include-inserts", false, "also apply entries that create rows")
+	command.Flags().BoolVar(&s.allowsAffected, "allow-affected", false, "with IDs: also apply entries that may have been repeated, or whose conditions may no longer hold; includes inserts")
 	command.Flags().BoolVar(&s.isDryRun, "dry-run", false, "write nothing, and list the entries that would be refused")
 	return command
 }
@@ -70,10 +74,10 @@ func newReconcileDismissCommand(a *app) *cobra.Command {
 // settleCommand applies or dismisses entries.
 type settleCommand struct {
 	*app
-	state                      pb.LostTransaction_State
-	isAll, overwrite, isDryRun bool
-	includesInserts            bool
-	idPaths                    []string
+	state                           pb.LostTransaction_State
+	isAll, overwrite, isDryRun      bool
+	includesInserts, allowsAffected bool
+	idPaths                         []string
 }
 
 func (s *settleCommand) bind(command *cobra.Command) *cobra.Command {
@@ -97,8 +101,8 @@ func (s *settleCommand) readSelection(ids []string) (selection *reconcile.IDSet,
 	if s.isAll == (len(ids)+len(s.idPaths) > 0) {
 		return nil, errors.New("pass either entry IDs or --all")
 	}
-	if s.includesInserts && !s.isAll {
-		return nil, errors.New("--include-inserts needs --all; an ID applies an entry that creates rows without it")
+	if s.allowsAffected && s.isAll {
+		return nil, errors.New("--allow-affected needs the IDs of reviewed entries, in place of --all")
 	}
 	if !s.isAll {
 		selection = &reconcile.IDSet{}
@@ -126,14 +130,37 @@ func (a *app) collectIDs(ids, paths []string, addID func(string) error) error {
 	return nil
 }
 
+const reviewAdvice = `Review the entries, and apply those that no client has repeated:
+  plimsoll reconcile apply --all --dry-run             # names those that show signs of a repeat
+  plimsoll reconcile export --pending > review.jsonl   # keep only the lines to apply
+  plimsoll reconcile apply --ids-from review.jsonl`
+
+// requireNoCommitSinceFork guards --all (P8). A commit that follows this check could as well follow the command.
+func (s *settleCommand) requireNoCommitSinceFork(ctx context.Context, connection *adminclient.Connection, request *pb.SettleLostTransactionsRequest) error {
+	if err := connection.CheckSettleOptions(request); err != nil {
+		return err
+	}
+	reason, err := connection.FindPossibleRepeat(ctx, s.openClient)
+	if err == nil && reason != "" {
+		err = fmt.Errorf("--all has applied nothing, because %s, and may have repeated any lost transaction. %s", reason, reviewAdvice)
+	}
+	return err
+}
+
 func (s *settleCommand) settleEntries(ctx context.Context, connection *adminclient.Connection, selection *reconcile.IDSet, report *settleReport) error {
 	clientConfig, err := s.loadClientConfig()
 	if err != nil {
 		return err
 	}
+	isApplying := s.state == pb.LostTransaction_APPLIED
 	request := &pb.SettleLostTransactionsRequest{
-		State: s.state, DryRun: s.isDryRun, OnlyUnaffected: s.isAll && s.state == pb.LostTransaction_APPLIED,
-		Overwrite: s.overwrite && !s.isAll, OverwriteUnconditional: s.overwrite && s.isAll, IncludeInserts: s.includesInserts,
+		State: s.state, DryRun: s.isDryRun, OnlyUnaffected: isApplying && !s.allowsAffected,
+		Overwrite: s.overwrite && s.allowsAffected, OverwriteUnconditional: s.overwrite && !s.allowsAffected, IncludeInserts: s.includesInserts,
+	}
+	if isApplying && s.isAll && !s.isDryRun {
+		if err := s.requireNoCommitSinceFork(ctx, connection, request); err != nil {
+			return err
+		}
 	}
 	if err := connection.SettleEntries(ctx, request, selection, report.recordResult); err != nil {
 		return err

@@ -20,13 +20,15 @@ type app struct {
 	stdout, stderr io.Writer
 	output         outputFormat
 	target         targetFlags
+	// arguments is the whole command line.
+	arguments []string
 	// command is the one that runs.
 	command *cobra.Command
 }
 
 // Run executes one command line and returns the process's exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, output: outputText}
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr, output: outputText, arguments: arguments}
 	defer a.flushStderr()
 	root := newRootCommand(a)
 	root.SetArgs(append([]string{}, arguments...)) // With nil, cobra reads os.Args.
@@ -54,7 +56,10 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 
-		PersistentPreRun: func(command *cobra.Command, _ []string) { a.command = command },
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			a.command = command
+			return rejectRepeatedFlags(command.Flags(), a.arguments)
+		},
 	}
 	root.SetIn(a.stdin)
 	root.SetOut(a.stdout)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sort"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -92,16 +93,20 @@ func describeDecodeError(err error, text []byte) error {
 		}
 		return errors.Join(errs...)
 	}
+	lines, line := bytes.SplitAfter(text, []byte("\n")), 0
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
-		if lines := bytes.Split(text, []byte("\n")); line >= 1 && line <= len(lines) {
-			return fmt.Errorf("line %d, %.80q: %w", line, bytes.TrimSpace(lines[line-1]), err)
-		}
+		line, _ = invalid.Position()
+	} else {
+		// The decoder gives no position for an unquoted value, but stops at it. So the shortest prefix with the same error ends there.
+		line = sort.Search(len(lines)+1, func(lineCount int) bool {
+			prefixErr := toml.Unmarshal(bytes.Join(lines[:lineCount], nil), new(Config))
+			return prefixErr != nil && prefixErr.Error() == err.Error()
+		})
 	}
-	if errors.Is(err, errNotDuration) { // The decoder gives no position for an unquoted value.
-		return fmt.Errorf("lag_limit: %w", err)
+	if line < 1 || line > len(lines) {
+		return err
 	}
-	return err
+	return fmt.Errorf("line %d, %.80q: %w", line, bytes.TrimSpace(lines[line-1]), err)
 }
 
 func (c *Config) applyDefaults(baseDirectory string) {

@@ -1,16 +1,14 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 )
-
-var errNotDuration = errors.New(`is not a duration with a unit, such as "10s" or "1500ms"`)
 
 // Duration is a time.Duration that is written as a string such as "10s". It is
 // a struct so that the decoder cannot take a bare number as nanoseconds.
@@ -20,7 +18,7 @@ type Duration struct{ time.Duration }
 func (d *Duration) UnmarshalText(text []byte) error {
 	parsed, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(string(text), " ", "")))
 	if err != nil {
-		return fmt.Errorf("%q %w", text, errNotDuration)
+		return fmt.Errorf(`%q is not a duration with a unit, such as "10s" or "1500ms"`, text)
 	}
 	d.Duration = parsed
 	return nil
@@ -40,12 +38,18 @@ const (
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *ByteSize) UnmarshalText(text []byte) error { return s.Set(string(text)) }
 
+// ambiguousUnitPattern matches "30m", "800Mb", "800mb" and "4Gib", but not "4G" or "4gib".
+var ambiguousUnitPattern = regexp.MustCompile(`[\d.]\s*([mM]|[kKmMgGtT]b|[KMGT]ib)\s*$`)
+
 // Set parses text into s.
 func (s *ByteSize) Set(text string) error {
 	// The library drops commas, which would read the decimal comma in "1,5GiB" as 15 GiB.
 	parsed, err := humanize.ParseBytes(strings.TrimSpace(text))
 	if err != nil || parsed > math.MaxInt64 || strings.Contains(text, ",") {
 		return fmt.Errorf(`%q is not a size such as "512MiB" or "1.5GB"`, text)
+	}
+	if ambiguousUnitPattern.MatchString(text) {
+		return fmt.Errorf(`%q could be minutes or bits, but must be a number of bytes, such as "30MB" or "4GiB"`, text)
 	}
 	*s = ByteSize(parsed)
 	return nil

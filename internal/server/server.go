@@ -204,8 +204,8 @@ func (s *server) listen() error {
 		s.addCleanup(func() { listener.Close() })
 	}
 	s.connectionLimits = newConnectionLimits(s.budgets.Memory)
-	s.clientListener = connlimit.LimitListener(s.clientListener, s.connectionLimits.grpcCount)
-	s.httpListener = connlimit.LimitListener(s.httpListener, s.connectionLimits.httpCount)
+	s.clientListener = connlimit.LimitListener(s.clientListener, s.connectionLimits.grpcCount, s.logger)
+	s.httpListener = connlimit.LimitListener(s.httpListener, s.connectionLimits.httpCount, s.logger)
 	return nil
 }
 

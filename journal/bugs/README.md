@@ -8,6 +8,8 @@ The open bugs are the README's [known issues](../../README.md#known-issues).
 - [`undo --prefix` reverted parts of transactions without a word](undo-splits-transactions.md)
 - [A standby answered with arbitrarily old rows](standby-serves-old-rows.md)
 - [A feed missed the commits between the call and its first iteration](feed-starts-at-first-iteration.md)
+- [`promote --force` fenced a healthy primary, and then no site accepted writes](promotion-ends-all-writes.md)
+- [Repeated flags and ambiguous units were misread without a word](misread-flags-and-units.md)
 - [A failed commit named a true condition instead of its exceeded bound](true-condition-reported-as-failed.md)
 - [An intact disk was taken for a reverted one after a crash just after its start](intact-disk-reverted-after-second-crash.md) (open)
 - [Beside a dead node, a rebuilt node stays untrusted, so moving one directory stops a single site](rebuilt-node-stays-untrusted.md) (open)

@@ -1,6 +1,6 @@
 # `apply --all` applies a transaction whose repeat shares no key with it
 
-**Found** as the remainder of [the rule for inserts](repeat-under-other-keys.md). **Open.**
+**Found** as the remainder of [the rule for inserts](repeat-under-other-keys.md).
 
 **Symptom.** A failover loses `add card/1 -500`. The client sends `add card/2 -500`, without a condition. `apply --all` then debits `card/1` too.
 
@@ -12,10 +12,13 @@ A rule without this bug therefore applies no entry once any client has committed
 
 | Option | Verdict |
 |---|---|
-| Skip every entry once a client has committed | Closes the bug. Plain `apply --all` would then do nothing after a real failover, and operators would pass a flag or all IDs, which check no more |
+| Skip every entry once a client has committed | Chosen. It was first rejected, because operators would pass all IDs, which waived the checks. Now an ID waives none |
 | Skip only unconditional `Add`s | Passes the scenario, but a lost `put card/1 500` or a guarded debit can be repeated in the same way |
 | Skip only entries whose outcome a client has asked for | A client also repeats after a timeout, or after it has read the row |
 | Mark every read, also outside commits | Turns each read into a replicated write, and a client need not read before it repeats |
 | [Mark the reads of commits](conditional-repeat-applied-twice.md) | Built. A client can now make any repeat recognizable, with one condition on a key of the original |
 
-**Test.** The scenario `blind-repeat-applied-twice`, an expected failure.
+**Fix.** `--all` reads the change feed from the earliest pending entry's fork, and stops at the first transaction that writes a user's key and is no apply. An expired history counts as such a commit, and so does an entry of a later or a sibling history.
+A marker row that every commit writes was rejected, because it would be a hot key on the commit path. The shards' last commit timestamps cannot tell clients from merges.
+
+**Tests.** The scenario `blind-repeat-applied-twice`. `reconcile`: `TestApplyOfAllIsRefusedOnceAClientHasCommitted` and `TestApplyOfAllIsRefusedIfTheRepeatWasLostToo`, with mutants.

@@ -134,7 +134,7 @@ func summarizeError(err error) string {
 	message := status.Convert(err).Message()
 	// A node rejects a client certificate after the handshake, so the next read or write fails.
 	if strings.Contains(message, "error reading server preface") || strings.Contains(message, "write: broken pipe") {
-		return "the node closed the connection; if it uses TLS, it needs a CA bundle and valid credentials"
+		return "the node closed the connection; if it uses TLS, it needs a CA bundle and valid credentials; or it is at its connection limit, which its log reports"
 	}
 	if quoted, isWrapped := strings.CutPrefix(message, "connection error: desc = "); isWrapped {
 		message = strings.TrimPrefix(strings.TrimPrefix(strings.Trim(quoted, `"`), "transport: "), "Error while dialing: ")

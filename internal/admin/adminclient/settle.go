@@ -29,7 +29,7 @@ type settlement struct {
 func (c *Connection) SettleEntries(
 	ctx context.Context, request *pb.SettleLostTransactionsRequest, selection *reconcile.IDSet, onResult func(id, failure string),
 ) error {
-	if err := c.checkSettleOptions(request); err != nil {
+	if err := c.CheckSettleOptions(request); err != nil {
 		return err
 	}
 	c = &Connection{AdminClient: retryingLogReader{c.AdminClient}, Status: c.Status}
@@ -59,12 +59,12 @@ func (c *Connection) SettleEntries(
 	return nil
 }
 
-// checkSettleOptions returns an error if a node could ignore a field of request, and so apply what it must not.
+// CheckSettleOptions returns an error if a node could ignore a field of request, and so apply what it must not.
 // The node's own version proves nothing, because it can be rolled back between two requests.
-func (c *Connection) checkSettleOptions(request *pb.SettleLostTransactionsRequest) error {
+func (c *Connection) CheckSettleOptions(request *pb.SettleLostTransactionsRequest) error {
 	if (request.DryRun || request.OnlyUnaffected) && !c.knowsSettleOptions() {
-		return fmt.Errorf("--all and --dry-run need deployment version %d, and the deployment is at %d, whose nodes may apply entries that clients have repeated: "+
-			"run `plimsoll upgrade finalize`, or pass the IDs of reviewed entries", version.V5, c.Status.DeploymentVersion)
+		return fmt.Errorf("the checks for repeats and --dry-run need deployment version %d, and the deployment is at %d, whose nodes may apply entries that clients have repeated: "+
+			"run `plimsoll upgrade finalize`, or pass the IDs of reviewed entries with --allow-affected", version.V5, c.Status.DeploymentVersion)
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ func Serve(address string, handler http.Handler, credentials *security.Credentia
 	if err != nil {
 		return nil, err
 	}
-	if listener = connlimit.LimitListener(listener, maxConnectionCount); credentials != nil {
+	if listener = connlimit.LimitListener(listener, maxConnectionCount, logger); credentials != nil {
 		listener = tls.NewListener(listener, credentials.ClientServerConfig())
 	}
 	server := &http.Server{

@@ -53,7 +53,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		status.BaseTimeline = state.Mode.Timeline
 	}
 	if !isCurrent {
-		status.PromotionObstacle, status.RedundancyWait = "", ""
+		status.PromotionObstacle, status.RedundancyWait, status.LacksRoomForReplicas = "", "", false
 	}
 	status.PrimaryAwaitsRedundancy = state.Mode.Role.IsStandby() && state.Remote.GetAwaitsRedundancy()
 	status.NodeWithdrawn, status.Witness = a.detector.GetLiveness().Withdrawn, a.getWitnessStatus()
@@ -176,6 +176,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	status.Standby.LacksVote = failover.IsStandbyWithoutVote(l.state, l.observe())
 	status.Standby.UnpromotableMs = l.measureUnpromotableMs(status.PromotionObstacle)
 	status.RedundancyWait = failover.DescribeRedundancyWait(l.state, l.observe())
+	status.LacksRoomForReplicas = failover.FindRequiredReplicaCount(l.state) > l.state.ReplicaCount && l.membership.GetGrowthObstacle() != ""
 	status.AutoFailover = failover.DescribeAutoFailover(l.state, l.observe())
 	status.AwaitsRecoveryCut = failover.AwaitsRecoveryCut(l.state, l.monitor.shards)
 	status.DivergedShards, status.Rebuild = l.monitor.listDivergedShards(), l.rebuildMeter.status

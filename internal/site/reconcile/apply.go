@@ -46,14 +46,14 @@ func mayOverwrite(entry *pb.LostTransaction, request *pb.SettleLostTransactionsR
 
 // explainConflict returns the refusal of entry for conflict.
 func explainConflict(conflict error, entry *pb.LostTransaction) error {
-	const advice = "conditions or reads, so its client may have repeated it; dismiss it, or pass its ID with --overwrite"
+	const advice = "conditions or reads, so its client may have repeated it; dismiss it, or pass its ID with --allow-affected --overwrite"
 	switch {
 	case entry.Conditional == nil:
 		return fmt.Errorf("%w, and the transaction may have had %s", conflict, advice)
 	case *entry.Conditional:
 		return fmt.Errorf("%w, and the transaction had %s", conflict, advice)
 	case !isIdempotent(entry):
-		return fmt.Errorf("%w, and the transaction had adds, so its client may have repeated it; dismiss it, or pass its ID with --overwrite", conflict)
+		return fmt.Errorf("%w, and the transaction had adds, so its client may have repeated it; dismiss it, or pass its ID with --allow-affected --overwrite", conflict)
 	default:
 		return fmt.Errorf("%w; pass --overwrite to undo that", conflict)
 	}
@@ -61,7 +61,7 @@ func explainConflict(conflict error, entry *pb.LostTransaction) error {
 
 // checkKeys returns why states, which has one element per mutation, forbids request to apply entry, or nil.
 func checkKeys(entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
-	// The other refusals take more than an ID to override, so they come first.
+	// The other refusals take more than --allow-affected to override, so they come first.
 	var reviewErr error
 	ignoresConflicts := mayOverwrite(entry, request)
 	for index, mutation := range entry.Mutations {
@@ -71,7 +71,7 @@ func checkKeys(entry *pb.LostTransaction, states []keyState, request *pb.SettleL
 		}
 		if entry.FromJob && isAdd(mutation) && !request.Overwrite {
 			// The job may be repeated after the apply.
-			return fmt.Errorf("the entry is a step of a job that adds to key %q, and does so again when it is repeated; dismiss it, or pass its ID with --overwrite", mutation.Key)
+			return fmt.Errorf("the entry is a step of a job that adds to key %q, and does so again when it is repeated; dismiss it, or pass its ID with --allow-affected --overwrite", mutation.Key)
 		}
 		if ignoresConflicts {
 			continue

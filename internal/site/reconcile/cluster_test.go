@@ -36,6 +36,12 @@ func (c testCluster) runCommand(arguments ...string) string {
 	return localclustertest.MustRunCommand(c.t, append([]string{"--dir", c.Directory()}, arguments...)...)
 }
 
+// writePendingIDs returns a file for --ids-from, which selects what --all would after a client's commit.
+func (c testCluster) writePendingIDs() string {
+	c.t.Helper()
+	return writeIDFile(c.t, c.runCommand("reconcile", "export", "--pending"))
+}
+
 // loseCommits runs write on the primary while the link is cut, and then fails over to standby and rejoins.
 func (c testCluster) loseCommits(primary, standby string, write func()) {
 	c.t.Helper()
@@ -154,7 +160,7 @@ func startWithLostTransfers(t *testing.T) testCluster {
 func TestRestoredLogKeepsItsEntriesAndTheirStates(t *testing.T) {
 	source := startWithLostTransfers(t)
 	ids := source.requireEntries(pb.LostTransaction_PENDING)
-	source.runCommand("reconcile", "apply", ids[0])
+	source.runCommand("reconcile", "apply", "--include-inserts", ids[0])
 	source.runCommand("verify")
 	for _, siteFlag := range []string{"--standby=false", "--standby"} {
 		directory := t.TempDir()
@@ -168,8 +174,9 @@ func TestRestoredLogKeepsItsEntriesAndTheirStates(t *testing.T) {
 		if len(page.Transactions) != transferCount-1 || len(page.Transactions[0].ChangedKeys) != 3 {
 			t.Fatalf("got the pending entries %v, expected %d whose keys all count as changed", page.Transactions, transferCount-1)
 		}
-		target.requireFailure([]string{fmt.Sprint(transferCount-1, " entries were not applied")}, "reconcile", "apply", "--all", "--include-inserts", "--overwrite")
-		target.runCommand("reconcile", "apply", "--ids-from", writeIDFile(t, target.runCommand("reconcile", "export", "--pending")))
+		target.requireFailure([]string{fmt.Sprint(transferCount-1, " entries were not applied")}, "reconcile", "apply", "--ids-from", target.writePendingIDs(), "--include-inserts", "--overwrite")
+		target.requireFailure([]string{"--all has applied nothing"}, "reconcile", "apply", "--all", "--include-inserts")
+		target.runCommand("reconcile", "apply", "--allow-affected", "--ids-from", target.writePendingIDs())
 		if restored := target.requireEntries(pb.LostTransaction_APPLIED); !slices.Equal(restored, ids) {
 			t.Fatalf("the restored entries are %q, expected %q", restored, ids)
 		}

@@ -99,12 +99,12 @@ func TestApplyRefusesToRecreateDeletedKeys(t *testing.T) {
 			t.Errorf("%q has the entry {%v}, expected one mutation whose key has changed: %t", lostWrites[index], entry, index < deletedCount)
 		}
 	}
-	_, err := localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--all", "--include-inserts")
+	_, err := localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--ids-from", c.writePendingIDs(), "--include-inserts")
 	if err == nil || strings.Count(err.Error(), "has been deleted since the fork") != deletedCount {
 		t.Fatalf("apply returned %v, expected %d refusals that name a deletion", err, deletedCount)
 	}
 	c.requireKeys("deleted-before", "padding", "untouched")
-	c.runCommand("reconcile", "apply", "--overwrite", entries[0].Id)
+	c.runCommand("reconcile", "apply", "--allow-affected", "--overwrite", entries[0].Id)
 	c.runCommand("reconcile", "dismiss", "--all")
 	c.requireKeys("deleted-before", "padding", "untouched", "updated")
 
@@ -129,7 +129,7 @@ func TestApplyInsertsNoRowIntoDeletedRange(t *testing.T) {
 	c.runScript("delete-prefix a/; delete-prefix b/{7}/")
 	c.runCommand("delete", "--prefix", "c/")
 	c.runCommand("delete", "--start", "d/0", "--end", "e/1")
-	c.requireFailure([]string{"4 entries were not applied", `key "d/1" has been deleted since the fork`}, "reconcile", "apply", "--all", "--include-inserts")
+	c.requireFailure([]string{"4 entries were not applied", `key "d/1" has been deleted since the fork`}, "reconcile", "apply", "--ids-from", c.writePendingIDs(), "--include-inserts")
 	c.requireKeys("base", "e/1")
 
 	// Both keys, a part and a mark per entry, and the end of the recording remain.

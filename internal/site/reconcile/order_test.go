@@ -71,9 +71,9 @@ func TestEarlierAppliesAreNotChanges(t *testing.T) {
 	c.requireFailure([]string{"9 pending"}, "status", "--check", "--strict")
 
 	entries := c.listEntries()
-	c.requireFailure([]string{"the earlier entry " + entries[0].Id}, "reconcile", "apply", "--overwrite", entries[1].Id)
-	c.runCommand("reconcile", "apply", entries[0].Id)
-	c.runCommand("reconcile", "apply", entries[3].Id, entries[2].Id)
+	c.requireFailure([]string{"the earlier entry " + entries[0].Id}, "reconcile", "apply", "--allow-affected", "--overwrite", entries[1].Id)
+	c.runCommand("reconcile", "apply", "--include-inserts", entries[0].Id)
+	c.runCommand("reconcile", "apply", "--include-inserts", entries[3].Id, entries[2].Id)
 	c.runCommand("reconcile", "apply", "--all", "--include-inserts")
 	c.requireValues(map[string]string{"S": "delivered", "base": "again", "n": "15"})
 	c.waitForPendingCount(localcluster.West, 0)
@@ -87,21 +87,22 @@ func TestOverwriteOfAllSkipsConditionalEntriesAndTheirSuccessors(t *testing.T) {
 	c.runScript("put note new; add total 50")
 	entries := c.listEntries()
 
-	c.requireFailure([]string{"7 entries were not applied", entries[5].Id + `: key "total" has changed`}, "reconcile", "apply", "--all", "--include-inserts")
+	c.requireFailure([]string{"7 entries were not applied", entries[5].Id + `: key "total" has changed`}, "reconcile", "apply", "--ids-from", c.writePendingIDs(), "--include-inserts")
 	c.requireValues(map[string]string{"balance": "100", "note": "new", "total": "50"})
 	c.requireFailure([]string{
 		"6 entries were not applied", entries[0].Id + `: key "invoice" has changed since the fork, and the transaction had conditions`,
 		entries[1].Id + ": the earlier entry " + entries[0].Id, entries[2].Id + ": the earlier entry " + entries[1].Id,
 		entries[3].Id + ": the earlier entry " + entries[0].Id, entries[6].Id + ": the earlier entry " + entries[5].Id,
-	}, "reconcile", "apply", "--all", "--include-inserts", "--overwrite")
+	}, "reconcile", "apply", "--ids-from", c.writePendingIDs(), "--include-inserts", "--overwrite")
 	c.requireValues(map[string]string{"balance": "100", "invoice": "due", "note": "lost", "total": "50"})
 
-	c.runCommand("reconcile", "apply", entries[3].Id, entries[5].Id)
-	c.requireFailure([]string{"4 entries were not applied", entries[6].Id + `: key "total" has changed`}, "reconcile", "apply", "--all", "--include-inserts")
+	c.requireFailure([]string{"2 entries were not applied", "--allow-affected"}, "reconcile", "apply", entries[3].Id, entries[5].Id)
+	c.runCommand("reconcile", "apply", "--allow-affected", entries[3].Id, entries[5].Id)
+	c.requireFailure([]string{"4 entries were not applied", entries[6].Id + `: key "total" has changed`}, "reconcile", "apply", "--ids-from", c.writePendingIDs(), "--include-inserts")
 	c.requireValues(map[string]string{"balance": "101", "total": "51"})
 
 	c.runCommand("reconcile", "dismiss", entries[0].Id)
-	c.runCommand("reconcile", "apply", "--all", "--include-inserts", "--overwrite")
+	c.runCommand("reconcile", "apply", "--ids-from", c.writePendingIDs(), "--include-inserts", "--overwrite")
 	c.requireValues(map[string]string{"balance": "101", "invoice": "paid", "receipt": "second", "total": "0"})
 }
 
@@ -122,7 +123,7 @@ func TestSkippedEntryBlocksItsKeyOnLaterPages(t *testing.T) {
 		t.Fatalf("the first page has all %d entries, expected several pages", entryCount)
 	}
 	c.runScript("put contested new")
-	c.requireFailure([]string{"2 entries were not applied", `also writes key "shared"`}, "reconcile", "apply", "--all", "--include-inserts")
+	c.requireFailure([]string{"2 entries were not applied", `also writes key "shared"`}, "reconcile", "apply", "--ids-from", c.writePendingIDs(), "--include-inserts")
 }
 
 func TestEntriesOnHotKeysKeepTheirOrder(t *testing.T) {

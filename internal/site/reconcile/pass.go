@@ -305,7 +305,7 @@ func (p *settlePass) checkDecidedCopy(entry *pb.LostTransaction) error {
 // checkLostDismissal returns an error if the other site may hold a dismissal of entry.
 func (p *settlePass) checkLostDismissal(entry *pb.LostTransaction) error {
 	if entry.ForkTimestamp < p.unconfirmedFork {
-		return errors.New("the entry is from before the last failover, so the old primary may have dismissed it; rejoin that site first, or pass the entry's ID with --overwrite")
+		return errors.New("the entry is from before the last failover, so the old primary may have dismissed it; rejoin that site first, or pass the entry's ID with --allow-affected --overwrite")
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func TestPurgeRemovesDataOfSettledEntriesAndKeepsThemSettled(t *testing.T) {
 		}
 	}
 	ids, originalRows := c.requireEntries(pb.LostTransaction_PENDING), c.listRowsWithData()
-	c.runCommand("reconcile", "apply", ids[0])
+	c.runCommand("reconcile", "apply", "--include-inserts", ids[0])
 	c.runCommand("reconcile", "dismiss", ids[2])
 	requirePurge("2 entries would be purged", transferCount, "--dry-run")
 	requirePurge("Purged 2 entries", transferCount-2)

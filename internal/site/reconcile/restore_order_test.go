@@ -27,6 +27,6 @@ func TestRestoredEntryIsExportedAndAppliedFirst(t *testing.T) {
 	if rest := c.runCommand("reconcile", "export", "--after", source.listEntries()[0].Id); rest != lines[1] {
 		t.Errorf("the export after the restored entry is %q, expected %q", rest, lines[1])
 	}
-	c.runCommand("reconcile", "apply", "--all", "--include-inserts", "--overwrite")
+	c.runCommand("reconcile", "apply", "--ids-from", c.writePendingIDs(), "--include-inserts", "--overwrite")
 	c.requireValues(map[string]string{"order": "second"})
 }

@@ -78,12 +78,12 @@ func TestReviewOfMoreEntriesThanOneRequestTakes(t *testing.T) {
 	require.ErrorContains(t, err, fmt.Sprintf("%d entries would not be applied", skippedCount))
 	require.Equal(t, skippedCount+1, strings.Count(output, "\n"), "stdout has each skipped entry, and the count")
 	require.Contains(t, output, fmt.Sprintf("%d entries would be applied.", entryCount-skippedCount))
-	require.Contains(t, c.runCommand("reconcile", "apply", "--dry-run", "--ids-from", writeIDFile(t, output)), fmt.Sprint(skippedCount))
+	require.Contains(t, c.runCommand("reconcile", "apply", "--allow-affected", "--dry-run", "--ids-from", writeIDFile(t, output)), fmt.Sprint(skippedCount))
 
 	export := writeIDFile(t, c.runCommand("reconcile", "export"))
-	require.Contains(t, c.runCommand("reconcile", "apply", "--dry-run", "--ids-from", export), fmt.Sprint(entryCount))
+	require.Contains(t, c.runCommand("reconcile", "apply", "--allow-affected", "--dry-run", "--ids-from", export), fmt.Sprint(entryCount))
 	const unknownID = "1-000000000048c3899bc8fb95ef8d68a7-0e957b78fb0910e4"
-	output, err = localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", unknownID, "--ids-from", export, "--output", "json")
+	output, err = localclustertest.RunCommand(t, "--dir", c.Directory(), "reconcile", "apply", "--allow-affected", unknownID, "--ids-from", export, "--output", "json")
 	require.Error(t, err)
 	var result map[string]any
 	require.NoError(t, json.Unmarshal([]byte(output), &result))
@@ -115,4 +115,30 @@ func TestDryRunCarriesRowsAcrossPages(t *testing.T) {
 	expected := []string{"5 entries", `creates key "removed"`, `an add to key "empty" would leave its bounds`}
 	c.requireFailure(expected, "reconcile", "apply", "--all", "--dry-run")
 	c.requireFailure(expected, "reconcile", "apply", "--all")
+}
+
+func TestApplyOfAllIsRefusedOnceAClientHasCommitted(t *testing.T) {
+	t.Parallel()
+	c := startWithLostScripts(t, "add base -500", "put invoice due", "put receipt sent")
+	entries := c.listEntries()
+	// An ID waives no check, and an applied entry is no commit of a client.
+	c.requireFailure([]string{"--include-inserts"}, "reconcile", "apply", entries[1].Id)
+	c.runCommand("reconcile", "apply", "--include-inserts", entries[1].Id)
+	c.requireFailure([]string{"1 entries were not applied", `creates key "receipt"`}, "reconcile", "apply", "--all")
+
+	c.runScript("add other -500")
+	c.requireFailure([]string{"a client has committed since the fork", "--ids-from"}, "reconcile", "apply", "--all", "--include-inserts")
+	require.Contains(t, c.runCommand("reconcile", "apply", "--all", "--include-inserts", "--dry-run"), "1 entries would be applied")
+	c.requireKeys("base", "invoice", "other")
+	c.runCommand("reconcile", "apply", "--include-inserts", "--ids-from", c.writePendingIDs())
+	c.requireKeys("base", "invoice", "other", "receipt")
+}
+
+func TestApplyOfAllIsRefusedIfTheRepeatWasLostToo(t *testing.T) {
+	t.Parallel()
+	c := startWithLostScripts(t, "add card/1 -500")
+	c.runCommand("verify")
+	c.loseCommits(localcluster.West, localcluster.East, func() { c.runScript("add card/2 -500") })
+	c.requireFailure([]string{"in a history that was lost too"}, "reconcile", "apply", "--all", "--include-inserts")
+	c.requireKeys("base")
 }

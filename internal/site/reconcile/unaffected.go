@@ -12,7 +12,7 @@ import (
 // This file has the part of the proof that needs the rows, readmarks.go the part that needs
 // the reads of clients, and settledwrites.go the part that needs the earlier entries.
 
-// requiresUnaffected reports whether request names entries that nobody has reviewed.
+// requiresUnaffected reports whether request needs that proof.
 func requiresUnaffected(request *pb.SettleLostTransactionsRequest) bool {
 	return (request.GetOnlyUnaffected() || request.GetOverwriteUnconditional()) && !request.GetOverwrite()
 }
@@ -26,9 +26,9 @@ func isIdempotent(entry *pb.LostTransaction) bool {
 	return !mayBeConditional(entry) && !slices.ContainsFunc(entry.Mutations, isAdd)
 }
 
-// newReviewError returns the refusal of an entry that its ID overrides.
+// newReviewError returns the refusal of an entry that --allow-affected overrides.
 func newReviewError(format string, arguments ...any) error {
-	return errors.New(fmt.Sprintf(format, arguments...) + "; dismiss it, or pass its ID")
+	return errors.New(fmt.Sprintf(format, arguments...) + "; dismiss it, or pass its ID with --allow-affected")
 }
 
 // checkReads returns an error if request needs a proof that the conditions and reads of entry still hold, and its keys cannot give one.
@@ -41,7 +41,7 @@ func (log Log) checkReads(entry *pb.LostTransaction, request *pb.SettleLostTrans
 		return newReviewError("the transaction may have had conditions or reads on keys that it does not write, which cannot be checked again")
 	case log.UnmergedReason != "":
 		// A lost debit has read a lost credit, whose entry arrives later.
-		return fmt.Errorf("the transaction had conditions or reads, and an earlier entry may be missing: %s; repeat the command later, or pass its ID", log.UnmergedReason)
+		return fmt.Errorf("the transaction had conditions or reads, and an earlier entry may be missing: %s; repeat the command later, or pass its ID with --allow-affected", log.UnmergedReason)
 	default:
 		return nil
 	}
@@ -56,7 +56,7 @@ func skipsInserts(request *pb.SettleLostTransactionsRequest) bool {
 func checkInserts(entry *pb.LostTransaction, states []keyState, request *pb.SettleLostTransactionsRequest) error {
 	for index, mutation := range entry.Mutations {
 		if skipsInserts(request) && !states[index].exists && mutation.Kind != pb.Mutation_DELETE {
-			return fmt.Errorf("the entry creates key %q, and its client may have repeated it under other keys; dismiss it, or pass its ID or --include-inserts", mutation.Key)
+			return fmt.Errorf("the entry creates key %q, and its client may have repeated it under other keys; dismiss it, or pass --include-inserts", mutation.Key)
 		}
 	}
 	return nil

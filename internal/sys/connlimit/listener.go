@@ -1,9 +1,15 @@
 package connlimit
 
 import (
+	"log/slog"
 	"net"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 )
+
+const refusalWarningInterval = 10 * time.Second
 
 // Conn is a connection from a listener that LimitListener returned.
 type Conn struct {
@@ -34,12 +40,20 @@ func (c *Conn) Close() error {
 
 type listener struct {
 	net.Listener
-	limiter *Limiter
+	limiter   *Limiter
+	onRefusal func()
 }
 
 // LimitListener returns a listener with at most maxCount open connections. inner must listen on TCP.
-func LimitListener(inner net.Listener, maxCount int) net.Listener {
-	return listener{inner, NewLimiter(maxCount)}
+// It warns about refusals, at most every refusalWarningInterval.
+func LimitListener(inner net.Listener, maxCount int, logger *slog.Logger) net.Listener {
+	warnings := &rate.Sometimes{Interval: refusalWarningInterval}
+	return listener{inner, NewLimiter(maxCount), func() {
+		warnings.Do(func() {
+			logger.Warn("refusing connections at the connection limit; share clients, or raise budgets.memory and the limit of open files",
+				"address", inner.Addr().String(), "limit", maxCount)
+		})
+	}}
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -51,5 +65,6 @@ func (l listener) Accept() (net.Conn, error) {
 		if slot := l.limiter.Admit(socket); slot != nil {
 			return &Conn{TCPConn: socket.(*net.TCPConn), Slot: slot}, nil
 		}
+		l.onRefusal()
 	}
 }

@@ -102,7 +102,7 @@ func (o operator) createLostEntries(database *client.Client) {
 	o.waitUntilHealthy()
 	o.requireNoError(database.Delete(o.t.Context(), []byte("order/1")))
 	entries := o.exportEntries()
-	o.requireNoError(o.runCommand(nil, "reconcile", "apply", entries[0].ID))
+	o.requireNoError(o.runCommand(nil, "reconcile", "apply", "--allow-affected", entries[0].ID))
 	o.requireNoError(o.runCommand(nil, "reconcile", "dismiss", entries[1].ID))
 }
 

@@ -67,7 +67,7 @@ func TestFrozenDataDirectoriesOpen(t *testing.T) {
 func (o operator) waitForRefusal(entry exportedEntry, reason string) {
 	o.t.Helper()
 	o.waitUntil("the entry is refused", func() error {
-		if err := o.runCommand(nil, "reconcile", "apply", entry.ID); err == nil || !strings.Contains(err.Error(), reason) {
+		if err := o.runCommand(nil, "reconcile", "apply", "--allow-affected", entry.ID); err == nil || !strings.Contains(err.Error(), reason) {
 			return fmt.Errorf("applying entry %s was not refused with %q: %w", entry.ID, reason, err)
 		}
 		return nil

@@ -33,7 +33,7 @@ func (r *run) applyRemainingEntries() {
 		return !entry.Complete || slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.Minimum != "" })
 	}
 	r.waitUntil("the remaining entries are applied", func() error {
-		count, err := r.settleEntries(func(exportedEntry) bool { return true }, "apply", "--overwrite")
+		count, err := r.settleEntries(func(exportedEntry) bool { return true }, "apply", "--allow-affected", "--overwrite")
 		if count == 0 {
 			return nil
 		}
@@ -53,7 +53,7 @@ func (r *run) checkApplyAllCompletes(before []exportedEntry) {
 	r.waitUntil("apply --all accounts for every pending entry", func() error {
 		pendingCount := len(listPendingEntries(r.exportEntries()))
 		// A refused entry makes the command fail too.
-		output, err := localclustertest.RunCommand(r.t, slices.Concat(applyAllArguments, []string{"--dir", r.cluster.Directory(), "--output", "json"})...)
+		output, err := localclustertest.RunCommand(r.t, slices.Concat(r.buildApplyAllArguments(), []string{"--dir", r.cluster.Directory(), "--output", "json"})...)
 		var report struct {
 			SettledCount int `json:"settled_count"`
 			FailedCount  int `json:"failed_count"`

@@ -184,18 +184,30 @@ func (r *run) startNodes(nodes ...kv.NodeID) {
 	r.requireNoError(r.cluster.WaitUntilListening(r.t.Context(), nodes...))
 }
 
-var applyAllArguments = []string{"reconcile", "apply", "--all", "--include-inserts", "--overwrite"}
-
-func (r *run) applyAllEntries() error { return r.runCommand(nil, applyAllArguments...) }
+// buildApplyAllArguments names every pending entry, because clients have committed since the fork. The checks are those of --all.
+func (r *run) buildApplyAllArguments() []string {
+	arguments := []string{"reconcile", "apply", "--include-inserts", "--overwrite"}
+	var ids []byte
+	for _, entry := range listPendingEntries(r.exportEntries()) {
+		ids = fmt.Appendln(ids, entry.ID)
+	}
+	if len(ids) == 0 {
+		return append(arguments, "--all")
+	}
+	path := filepath.Join(r.t.TempDir(), "ids")
+	r.requireNoError(os.WriteFile(path, ids, 0o600))
+	return append(arguments, "--ids-from", path)
+}
 
 // applyEntriesConcurrently lets two operators apply the same entries at once, under load and while a node fails. It then stops the load.
 func (r *run) applyEntriesConcurrently() {
 	r.logStep("applying the lost transactions")
 	r.history.ApplyTimestamp = r.probe("the last fault").Timestamp
+	arguments := r.buildApplyAllArguments()
 	var commands sync.WaitGroup
 	for range 2 {
 		// An entry is refused if the other command was first. The export says which ones were applied.
-		commands.Go(func() { _ = r.applyAllEntries() })
+		commands.Go(func() { _ = r.runCommand(nil, arguments...) })
 	}
 	time.Sleep(time.Duration(r.random.Int64N(int64(100 * time.Millisecond))))
 	node := r.shuffleNodes(r.primary)[0]

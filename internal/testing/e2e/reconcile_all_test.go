@@ -32,8 +32,8 @@ func TestApplyOfAllFailsWhileLostCommitsAreNotInTheLog(t *testing.T) {
 	status := newPrimaryStatus(version.V5)
 	status.UnmergedLostBatchCount = 1
 	address := (&fakeSite{onSettle: func() {}}).startServer(t, status)
-	output, err := localclustertest.RunCommand(t, "reconcile", "apply", "--all", "--endpoints", address)
-	require.Contains(t, output, "1 entries applied")
+	output, err := localclustertest.RunCommand(t, "reconcile", "apply", "--all", "--dry-run", "--endpoints", address)
+	require.Contains(t, output, "1 entries would be applied")
 	require.ErrorContains(t, err, "--all may have missed lost transactions")
 }
 
@@ -44,7 +44,7 @@ func TestEarlierReleaseGetsNoRequestThatItWouldMisread(t *testing.T) {
 	status := newPrimaryStatus(version.V4)
 	status.NodeId, status.Nodes = 1, []*pb.NodeStatus{{Id: 1, BinaryVersion: uint32(version.V5)}}
 	address := site.startServer(t, status)
-	for _, arguments := range [][]string{{"--all"}, {"--dry-run", "000000000048c3899bc8fb95ef8d68a7"}} {
+	for _, arguments := range [][]string{{"--all"}, {"000000000048c3899bc8fb95ef8d68a7"}, {"--allow-affected", "--dry-run", "000000000048c3899bc8fb95ef8d68a7"}} {
 		_, err := localclustertest.RunCommand(t, append([]string{"reconcile", "apply", "--endpoints", address}, arguments...)...)
 		require.ErrorContains(t, err, "need deployment version 5")
 	}

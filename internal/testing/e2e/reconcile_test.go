@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
 
@@ -57,7 +58,7 @@ func TestSettlementFailsIfTheStandbyWasPromotedMeanwhile(t *testing.T) {
 				}
 			}}
 			newStatus := func(site string, role pb.SiteRole) *pb.SiteStatus {
-				return &pb.SiteStatus{Site: site, Role: role, Timeline: 1, Timelines: []uint64{1}, Available: true, ControlLeader: 1}
+				return &pb.SiteStatus{Site: site, Role: role, Timeline: 1, Timelines: []uint64{1}, Available: true, ControlLeader: 1, DeploymentVersion: uint32(version.V5)}
 			}
 			endpoints := east.startServer(t, newStatus("east", pb.SiteRole_PRIMARY)) + "," + west.startServer(t, newStatus("west", pb.SiteRole_STANDBY))
 			_, err := localclustertest.RunCommand(t, "reconcile", verb, entryID, "--endpoints", endpoints)

@@ -334,7 +334,7 @@ func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
 		}
 	}
 
-	// The entries create rows, so they need their IDs.
+	// The entries create rows, so the previous release needs their IDs.
 	application := []string{"reconcile", "apply"}
 	for _, match := range regexp.MustCompile(`(?m)^\{"id":"([^"]+)"`).FindAllStringSubmatch(previous.run("reconcile", "export", "--pending"), -1) {
 		application = append(application, match[1])

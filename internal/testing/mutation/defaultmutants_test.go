@@ -30,6 +30,16 @@ var defaultMutants = []mutant{
 		replacement: `progress.GetVisibleWallTime()`,
 	},
 	{
+		name: "P8 apply --all overlooks a repeat that was lost too", test: "TestApplyOfAllIsRefusedIfTheRepeatWasLostToo",
+		original:    `other != *earliest && other.fork >= earliest.fork`,
+		replacement: `other != other`,
+	},
+	{
+		name: "P8 apply --all overlooks a client's commit", test: "TestApplyOfAllIsRefusedOnceAClientHasCommitted",
+		original:    `slices.IndexFunc(batch.Transactions, isClientCommit); index >= 0`,
+		replacement: `slices.IndexFunc(batch.Transactions, isClientCommit); false`,
+	},
+	{
 		name: "Backup: the retention is shortened without a confirmation", test: "TestLocationKeepsItsRetention",
 		original:    `case requested < stored:`,
 		replacement: `case false:`,

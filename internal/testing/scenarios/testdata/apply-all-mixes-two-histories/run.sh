@@ -30,7 +30,7 @@ wait_until has_lost_history
 run_step run_cli promote --force
 run_step run_cli rejoin --site east
 run_cli reconcile export | jq --compact-output '{timeline, commit_timestamp, mutations: [.mutations[].key]}'
-run_cli reconcile apply --all --include-inserts 2>&1 | tail -n 4 | cut -c1-300
+apply_pending_entries --include-inserts 2>&1 | tail -n 4 | cut -c1-300
 double_count=$(run_cli export --prefix bookings/ | grep --count '"2"')
 ((double_count == 0)) || report_failure "$double_count berths are booked twice, although each booking required that berth to be free"
 report_success "no berth is booked twice"

@@ -28,7 +28,7 @@ wait_until has_lost_history
 run_step run_cli promote --force
 run_step run_cli rejoin --site east
 run_cli reconcile export | jq --compact-output '{conditional, mutations}'
-run_cli reconcile apply --all --include-inserts 2>&1 | cut -c1-200
+apply_pending_entries --include-inserts 2>&1 | cut -c1-200
 run_cli export
 has_value invoice/1 first || record_failure "a transaction with if-absent invoice/1 has overwritten that confirmed row"
 has_value order/1 cancelled || record_failure "the confirmed write of order/1 is undone without --overwrite"

@@ -17,7 +17,7 @@ run_step run_cli local link --heal
 run_step run_cli local restart east
 run_step run_cli rejoin --site east
 
-run_cli reconcile apply --all --include-inserts --output json >"$directory/apply.json"
+apply_pending_entries --include-inserts --output json >"$directory/apply.json"
 result="exit code $?, $(jq --raw-output '"\(.settled_count) applied, \(.failures | length) named"' "$directory/apply.json")"
 expected="exit code 1, 1 applied, 1 named"
 ! is_control_run || expected="exit code 0, 2 applied, 0 named"

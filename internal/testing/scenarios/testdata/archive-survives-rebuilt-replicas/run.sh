@@ -33,6 +33,6 @@ run_step jq --slurp --raw-output 'map(select(any(.mutations[]; .key // "" | star
 run_step jq --slurp 'map(select(.complete and .mutations[0].key == "document")) | length' "$directory/entries.jsonl"
 is_control_run || [ "$(get_last_line)" -ge 50 ] || report_failure "$(get_last_line) of the 50 writes of the document were exported"
 # The documents exceed the memory for unmerged commits, so one call can be throttled.
-check_step "apply failed" poll_until 120 run_cli reconcile apply --all --include-inserts
+check_step "apply failed" poll_until 120 apply_pending_entries --include-inserts
 check_step "the lost Add was not applied once" has_value order/count 2
 report_success "the lost transactions were exported whole and applied"

@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # A failover loses a debit of an existing row. Its client repeats it on another account, without a condition.
 # `apply --all` must not debit a second time. With CONTROL=1, the repeat debits the same account.
-# expected-failure: has debited both accounts
 source "$(dirname "$0")/../lib/common.sh" || exit 2
 repeated_key=card/2
 ! is_control_run || repeated_key=card/1

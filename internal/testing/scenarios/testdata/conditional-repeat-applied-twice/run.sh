@@ -16,6 +16,6 @@ run_step run_cli txn 'if-value card/1 1000' 'add card/2 -500' "${extra_statement
 run_step run_cli local link --heal
 run_step run_cli local restart east
 run_step run_cli rejoin --site east
-run_cli reconcile apply --all
+apply_pending_entries
 has_value card/1 1000 || report_failure "apply --all has debited card/1, although card/2 was debited on the condition that card/1 was not"
 report_success "one card is debited"

@@ -15,7 +15,7 @@ if ! is_control_run; then
 fi
 wait_until run_final_cli put writable value
 is_changed=$(run_final_cli reconcile export | jq '.mutations[0].changed_since_fork')
-run_final_cli reconcile apply --all --include-inserts >"$directory/step.log" 2>&1
+cli_function=run_final_cli apply_pending_entries --include-inserts >"$directory/step.log" 2>&1
 [ "$is_changed" = false ] || report_failure "changed_since_fork is $is_changed for a key that no client has written: $(get_last_line)"
 run_final_cli get order/1 | grep --quiet accepted || report_failure "apply --all --include-inserts has not applied the entry: $(get_last_line)"
 report_success "the entry is unchanged and applied"

@@ -25,7 +25,7 @@ run_step run_cli promote --force --site west
 run_step run_cli rejoin --site east
 run_step get_pending_count
 [ "$(get_last_line)" = 2 ] || report_setup_error "pending_count is not 2"
-check_step "apply failed for entries of $key_count keys" run_cli reconcile apply --all --include-inserts
+check_step "apply failed for entries of $key_count keys" apply_pending_entries --include-inserts
 row_count=$(run_cli export 2>/dev/null | wc -l)
 [ "$row_count" = $((2 * key_count + 1)) ] || report_failure "the database has $row_count rows, expected $((2 * key_count + 1))"
 check_step "the sites differ after the apply" run_cli verify

@@ -19,7 +19,7 @@ if ! is_control_run && ! cli_timeout_seconds=60 run_cli reconcile dismiss "$entr
 fi
 run_step run_cli local kill west
 run_step run_cli promote --force --allow-unreported-loss
-run_cli reconcile apply --overwrite "$entry_id"
+run_cli reconcile apply --allow-affected --overwrite "$entry_id"
 run_step run_cli get account/1
 [ "$(get_last_line)" = 1000 ] || report_failure "the dismissed entry was applied: account/1 is $(get_last_line), expected 1000"
 report_success "the dismissed entry was not applied"

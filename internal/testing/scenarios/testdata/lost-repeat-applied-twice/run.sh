@@ -18,8 +18,8 @@ run_step run_cli promote --force --site east
 run_step run_cli local link --heal
 run_step run_cli local restart west
 run_step run_cli rejoin --site west
-is_control_run || run_step run_cli reconcile apply "$(run_cli reconcile export | jq --raw-output 'select(.mutations[0].key == "card/2").id')"
+is_control_run || run_step run_cli reconcile apply --allow-affected "$(run_cli reconcile export | jq --raw-output 'select(.mutations[0].key == "card/2").id')"
 run_step has_value card/2 500
-run_cli reconcile apply --all
+apply_pending_entries
 has_value card/1 1000 || report_failure "apply --all has debited card/1, although the applied entry has debited card/2 on the condition that card/1 was not"
 report_success "one card is debited"

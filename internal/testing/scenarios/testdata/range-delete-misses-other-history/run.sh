@@ -36,7 +36,7 @@ run_step run_cli rejoin --site east
 # The search for range deletes must not depend on the entry of the earlier fork.
 wait_until run_cli reconcile dismiss "$(run_cli reconcile list | awk '/put other/ { print $1 }')"
 run_cli reconcile list
-run_cli reconcile apply --all --include-inserts 2>&1 | cut -c1-300
+apply_pending_entries --include-inserts 2>&1 | cut -c1-300
 run_step run_cli export --prefix shipment/7/
 live_count=$(grep --count event "$directory/step.log")
 ((live_count == 0 || $(get_pending_count) > 0)) || report_failure "$live_count lost inserts are live after apply --all --include-inserts, although a later lost commit deletes their prefix"

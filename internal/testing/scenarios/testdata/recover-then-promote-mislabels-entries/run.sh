@@ -30,5 +30,5 @@ wrong_count=$(jq --slurp --arg timeline "$promoted_timeline" 'map(select(.timeli
 changed_count=$(jq --slurp 'map(select(.mutations[0].changed_since_fork)) | length' "$directory/entries.jsonl")
 [ "$wrong_count" = 0 ] || record_failure "$wrong_count entries name the timeline that the promotion started"
 [ "$changed_count" = 0 ] || record_failure "$changed_count entries have changed_since_fork for a key that no client has written since"
-run_cli reconcile apply --all --include-inserts >"$directory/step.log" 2>&1 || record_failure "reconcile apply --all fails: $(get_last_line)"
+apply_pending_entries --include-inserts >"$directory/step.log" 2>&1 || record_failure "reconcile apply --all fails: $(get_last_line)"
 report_result "the entries name their own timeline, and are applied"

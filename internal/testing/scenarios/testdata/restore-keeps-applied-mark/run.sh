@@ -10,7 +10,7 @@ run_step run_cli local up --shards 2 --primary-nodes 1 --standby-nodes 1 --memor
 run_step run_cli put account/1 100
 fail_over_and_rejoin 'add account/1 50'
 run_step run_cli backup "$location"
-run_step run_cli reconcile apply --all
+run_step apply_pending_entries
 run_step has_value account/1 150
 run_step run_cli delete --start a --end z
 if is_control_run; then
@@ -25,4 +25,4 @@ fi
 entry=$(run_cli reconcile export) balance=$(run_cli get account/1)
 state=$(jq --raw-output .state <<<"$entry")
 [ "$state" != pending ] || report_success "the entry is pending, and the balance is $balance"
-report_failure "the restored balance is $balance, without the deposit of 50, but its entry is $state: $(run_cli reconcile apply --overwrite "$(jq --raw-output .id <<<"$entry")" 2>&1 | tr '\n' ' ')"
+report_failure "the restored balance is $balance, without the deposit of 50, but its entry is $state: $(run_cli reconcile apply --allow-affected --overwrite "$(jq --raw-output .id <<<"$entry")" 2>&1 | tr '\n' ' ')"

@@ -21,6 +21,6 @@ fi
 run_step get_pending_count
 pending_count=$(get_last_line)
 [ "$pending_count" = 1 ] || record_failure "the restored deployment has $pending_count pending entries, and the backup has 1"
-run_cli reconcile apply --all --include-inserts
+apply_pending_entries --include-inserts
 ! has_value invoice/1 lost-in-target || record_failure "apply --all has written invoice/1, which the backup's deployment never had"
 report_result "the restored deployment has only the backup's entry"

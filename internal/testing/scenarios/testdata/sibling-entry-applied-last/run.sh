@@ -24,7 +24,7 @@ run_step run_cli promote --force --site east --allow-unreported-loss
 run_step run_cli local restart west
 wait_until has_status_text 'both sites started a timeline'
 run_step run_cli rejoin --site "$abandoned"
-[ "${APPLY_FIRST:-0}" != 1 ] || run_step run_cli reconcile apply --overwrite "$(get_entry_id first)"
+[ "${APPLY_FIRST:-0}" != 1 ] || run_step run_cli reconcile apply --allow-affected --overwrite "$(get_entry_id first)"
 
 run_step run_cli put second-marker value
 wait_until has_value second-marker value --standby
@@ -38,9 +38,9 @@ run_step run_cli rejoin --site "$kept"
 
 run_cli reconcile list
 if [ "${APPLY_FIRST:-0}" = 1 ]; then
-	check_step "the later entry cannot be applied" run_cli reconcile apply --overwrite "$(get_entry_id second)"
+	check_step "the later entry cannot be applied" run_cli reconcile apply --allow-affected --overwrite "$(get_entry_id second)"
 else
-	run_step run_cli reconcile apply --all --include-inserts --overwrite
+	run_step apply_pending_entries --include-inserts --overwrite
 fi
 value=$(run_cli get order/1) || report_setup_error "get failed"
 [ "$value" = second ] || report_failure "order/1 is \"$value\" after both entries were applied, but \"second\" was committed later"

@@ -26,6 +26,6 @@ run_step run_cli rejoin --site east
 wait_for_backup
 run_cli undo "$location" --prefix shipment/ --from "$(date_timestamp "$location" "$first")" --to "$(date_timestamp "$location" "$last")" >"$directory/step.log" 2>&1 || report_success "$(get_last_line)"
 summary=$(get_last_line)
-run_step run_cli reconcile apply --all
+run_step apply_pending_entries
 has_value shipment/2 booked || report_failure "the undo of a window that ends at a lost commit succeeded ($summary), and apply --all then wrote the mistake"
 report_success "$summary"

@@ -67,7 +67,7 @@ run_step run_cli local restart west
 run_step run_cli rejoin --site west
 run_step run_cli reconcile list
 is_control_run || finalize_upgrade
-run_cli reconcile apply --all 2>&1 | grep -v 'keys that it does not write' | cut -c1-300
+apply_pending_entries 2>&1 | grep -v 'keys that it does not write' | cut -c1-300
 double_count=$(run_cli export --prefix bookings/ | grep --count '"2"')
 ((double_count == 0)) || report_failure "$double_count berths are booked twice, although each booking required that berth to be free"
 report_success "no berth is booked twice"
