@@ -15,7 +15,7 @@ type Stats struct {
 	// ReadCount counts successful Get and Scan calls.
 	ReadCount atomic.Uint64
 	// ErrorCounts is indexed by pb.Error_Code.
-	ErrorCounts [pb.Error_PERMISSION_DENIED + 1]atomic.Uint64
+	ErrorCounts [pb.Error_STANDBY_BEHIND + 1]atomic.Uint64
 	// THROTTLED replies, by cause.
 	LagRefusalCount, BacklogRefusalCount, OverloadRefusalCount, ShardRefusalCount, DiskRefusalCount atomic.Uint64
 	// WindowWaitCount counts the times that a commit waited for a full prepare window.

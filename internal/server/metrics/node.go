@@ -21,6 +21,10 @@ func (s scrape) collectGateway(stats *gateway.Stats) {
 	}
 	s.addCounter("reads_total", "Successful Get and Scan requests.", float64(stats.ReadCount.Load()))
 	for code := pb.Error_CONFLICT; int(code) < len(stats.ErrorCounts); code++ {
+		if code == pb.Error_UNAUTHENTICATED {
+			// Such a request never reaches the gateway.
+			continue
+		}
 		s.addCounter("request_errors_total", "Requests that failed.", float64(stats.ErrorCounts[code].Load()), "code", strings.ToLower(code.String()))
 	}
 	for cause, count := range map[string]uint64{
