@@ -216,12 +216,12 @@ const (
 	Error_PERMISSION_DENIED Error_Code = 10
 	// The caller has no client certificate and no valid token.
 	Error_UNAUTHENTICATED Error_Code = 11
+	// The standby's state may be older than read_point.max_age_ms. Read from the primary, or accept an older state.
+	Error_STANDBY_BEHIND Error_Code = 12
 	// For Watch: the position is older than the change history of both sites.
 	Error_HISTORY_EXPIRED Error_Code = 120
 	// For Watch: the position is above a fork or in another history, so transactions before it were lost.
 	Error_HISTORY_DIVERGED Error_Code = 121
-	// The standby's state may be older than read_point.max_age_ms. Read from the primary, or accept an older state.
-	Error_STANDBY_BEHIND Error_Code = 460
 )
 
 // Enum value maps for Error_Code.
@@ -239,9 +239,9 @@ var (
 		9:   "WRONG_SITE",
 		10:  "PERMISSION_DENIED",
 		11:  "UNAUTHENTICATED",
+		12:  "STANDBY_BEHIND",
 		120: "HISTORY_EXPIRED",
 		121: "HISTORY_DIVERGED",
-		460: "STANDBY_BEHIND",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":  0,
@@ -256,9 +256,9 @@ var (
 		"WRONG_SITE":        9,
 		"PERMISSION_DENIED": 10,
 		"UNAUTHENTICATED":   11,
+		"STANDBY_BEHIND":    12,
 		"HISTORY_EXPIRED":   120,
 		"HISTORY_DIVERGED":  121,
-		"STANDBY_BEHIND":    460,
 	}
 )
 
@@ -2930,7 +2930,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
 	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\x12%\n" +
 	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\x12)\n" +
-	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\xc8\x05\n" +
+	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\xc7\x05\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -2942,7 +2942,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x12byte_rate_exceeded\x183 \x01(\bR\x10byteRateExceeded\x12!\n" +
 	"\fnot_prepared\x18\x06 \x01(\bR\vnotPrepared\x12%\n" +
 	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\x124\n" +
-	"\x16has_unreachable_source\x18x \x01(\bR\x14hasUnreachableSource\"\xb1\x02\n" +
+	"\x16has_unreachable_source\x18x \x01(\bR\x14hasUnreachableSource\"\xb0\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +
@@ -2957,10 +2957,10 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"WRONG_SITE\x10\t\x12\x15\n" +
 	"\x11PERMISSION_DENIED\x10\n" +
 	"\x12\x13\n" +
-	"\x0fUNAUTHENTICATED\x10\v\x12\x13\n" +
+	"\x0fUNAUTHENTICATED\x10\v\x12\x12\n" +
+	"\x0eSTANDBY_BEHIND\x10\f\x12\x13\n" +
 	"\x0fHISTORY_EXPIRED\x10x\x12\x14\n" +
-	"\x10HISTORY_DIVERGED\x10y\x12\x13\n" +
-	"\x0eSTANDBY_BEHIND\x10\xcc\x03\"\x96\x03\n" +
+	"\x10HISTORY_DIVERGED\x10y\"\x96\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05begin\x18\x02 \x01(\v2\x19.plimsoll.v1.BeginRequestR\x05begin\x12)\n" +

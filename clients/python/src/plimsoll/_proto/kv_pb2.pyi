@@ -374,9 +374,9 @@ class Error(_message.Message):
         WRONG_SITE: _ClassVar[Error.Code]
         PERMISSION_DENIED: _ClassVar[Error.Code]
         UNAUTHENTICATED: _ClassVar[Error.Code]
+        STANDBY_BEHIND: _ClassVar[Error.Code]
         HISTORY_EXPIRED: _ClassVar[Error.Code]
         HISTORY_DIVERGED: _ClassVar[Error.Code]
-        STANDBY_BEHIND: _ClassVar[Error.Code]
     CODE_UNSPECIFIED: Error.Code
     CONFLICT: Error.Code
     CONDITION_FAILED: Error.Code
@@ -389,9 +389,9 @@ class Error(_message.Message):
     WRONG_SITE: Error.Code
     PERMISSION_DENIED: Error.Code
     UNAUTHENTICATED: Error.Code
+    STANDBY_BEHIND: Error.Code
     HISTORY_EXPIRED: Error.Code
     HISTORY_DIVERGED: Error.Code
-    STANDBY_BEHIND: Error.Code
     CODE_FIELD_NUMBER: _ClassVar[int]
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
