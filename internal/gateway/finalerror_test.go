@@ -87,7 +87,7 @@ func TestTopologyMarksPrimaryWithoutLease(t *testing.T) {
 func TestReplacedStandbyServesNoRead(t *testing.T) {
 	h := newHarness(t, withStandbySite, withStandbyRole)
 	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 9, VisibleCut: 9})
-	read := newBegin(&pb.ReadPoint{Standby: true})
+	read := newBegin(&pb.ReadPoint{Standby: true, AnyAge: true})
 	requireEqual(t, "timestamp on the attached standby", h.submit(read).GetBegin().GetReadPoint().GetTimestamp(), 9)
 	h.changeSite(func(site *wire.SiteState) { site.Remote = &wire.SiteSummary{Detachment: &wire.Detachment{}} })
 	h.requireError(h.submit(read), pb.Error_WRONG_SITE, wire.ReplacedStandbyReason)

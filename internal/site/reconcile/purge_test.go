@@ -47,7 +47,7 @@ func TestPurgeRemovesDataOfSettledEntriesAndKeepsThemSettled(t *testing.T) {
 	_, err := c.connect().RestoreLostTransactions(t.Context(), &pb.RestoreLostTransactionsRequest{Rows: originalRows})
 	c.require(err)
 	refusals := []string{"2 entries were not applied", ids[0] + ": the entry is already applied", ids[2] + ": the entry is already dismissed"}
-	c.requireFailure(refusals, append([]string{"reconcile", "apply"}, ids...)...)
+	c.requireFailure(refusals, append([]string{"reconcile", "apply", "--allow-affected"}, ids...)...)
 	c.requireBalance(transferCount - 1)
 	requirePurge("Purged", 0)
 }
