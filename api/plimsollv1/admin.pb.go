@@ -172,6 +172,8 @@ type SiteStatus struct {
 	DifferingSettings []*DifferingSetting `protobuf:"bytes,182,rep,name=differing_settings,json=differingSettings,proto3" json:"differing_settings,omitempty"`
 	// On a promoted primary: why it serves only reads. On a standby: why it would after `promote --force`. Empty otherwise.
 	RedundancyWait string `protobuf:"bytes,190,opt,name=redundancy_wait,json=redundancyWait,proto3" json:"redundancy_wait,omitempty"`
+	// The old primary's replica count does not fit the site, so redundancy_wait ends only through an operator.
+	LacksRoomForReplicas bool `protobuf:"varint,460,opt,name=lacks_room_for_replicas,json=lacksRoomForReplicas,proto3" json:"lacks_room_for_replicas,omitempty"`
 	// On a standby: its primary serves only reads, because it lacks replicas since its promotion.
 	PrimaryAwaitsRedundancy bool `protobuf:"varint,191,opt,name=primary_awaits_redundancy,json=primaryAwaitsRedundancy,proto3" json:"primary_awaits_redundancy,omitempty"`
 	// The error that the answering node gives every new read of its site's role. Empty if it admits them.
@@ -470,6 +472,13 @@ func (x *SiteStatus) GetRedundancyWait() string {
 		return x.RedundancyWait
 	}
 	return ""
+}
+
+func (x *SiteStatus) GetLacksRoomForReplicas() bool {
+	if x != nil {
+		return x.LacksRoomForReplicas
+	}
+	return false
 }
 
 func (x *SiteStatus) GetPrimaryAwaitsRedundancy() bool {
@@ -2045,7 +2054,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x1capi/plimsollv1/compact.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xaa\x11\n" +
+	"\x10GetStatusRequest\"\xe2\x11\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -2085,7 +2094,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x12promotion_obstacle\x18\xb4\x01 \x01(\tR\x11promotionObstacle\x12&\n" +
 	"\x0enode_withdrawn\x18\xb5\x01 \x01(\bR\rnodeWithdrawn\x12M\n" +
 	"\x12differing_settings\x18\xb6\x01 \x03(\v2\x1d.plimsoll.v1.DifferingSettingR\x11differingSettings\x12(\n" +
-	"\x0fredundancy_wait\x18\xbe\x01 \x01(\tR\x0eredundancyWait\x12;\n" +
+	"\x0fredundancy_wait\x18\xbe\x01 \x01(\tR\x0eredundancyWait\x126\n" +
+	"\x17lacks_room_for_replicas\x18\xcc\x03 \x01(\bR\x14lacksRoomForReplicas\x12;\n" +
 	"\x19primary_awaits_redundancy\x18\xbf\x01 \x01(\bR\x17primaryAwaitsRedundancy\x12\"\n" +
 	"\fread_refusal\x18\xc0\x01 \x01(\tR\vreadRefusal\x12$\n" +
 	"\rwrite_refusal\x18\xc1\x01 \x01(\tR\fwriteRefusal\x12.\n" +
