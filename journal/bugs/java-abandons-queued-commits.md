@@ -8,6 +8,6 @@
 
 **Fix.** A commit waits for its reply unless another node of the primary is responsive, the stream has failed, or its deadline has passed. A stream that is silent for 23 s is still replaced.
 
-**Not changed.** Python's channel closes a silent connection itself, which is [a known issue](../../README.md#known-issues).
+**Not changed.** Python's channel closes a silent connection itself, which is [a known issue](../../docs/reference/known-issues.md).
 
 **Tests.** That scenario, which now also pauses the node for 3 s.

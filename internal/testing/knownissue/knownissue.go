@@ -1,4 +1,4 @@
-// Package knownissue marks the test of an open bug as an expected failure. README.md lists those tests under its known issues.
+// Package knownissue marks the test of an open bug as an expected failure. docs/reference/known-issues.md lists those tests.
 package knownissue
 
 import "regexp"
@@ -16,7 +16,7 @@ func RequireFailure(t Test, expectedPattern string, failure error) {
 	t.Helper()
 	switch {
 	case failure == nil:
-		t.Fatalf("the check passed, expected a failure that matches %q: require its success, and remove its known issue from README.md", expectedPattern)
+		t.Fatalf("the check passed, expected a failure that matches %q: require its success, and remove its row from known-issues.md", expectedPattern)
 	case !regexp.MustCompile(expectedPattern).MatchString(failure.Error()):
 		t.Fatalf("the check failed with %q, expected a failure that matches %q", failure, expectedPattern)
 	default:

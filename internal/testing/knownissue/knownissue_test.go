@@ -26,7 +26,7 @@ func TestOnlyDeclaredFailurePasses(t *testing.T) {
 	}
 }
 
-func TestReadmeNamesEveryExpectedFailure(t *testing.T) {
+func TestKnownIssuesNameEveryExpectedFailure(t *testing.T) {
 	repository := os.DirFS("../../..")
 	callPattern := regexp.MustCompile(`knownissue\.RequireFailure\(`)
 	var expectedNames, listedNames []string
@@ -47,10 +47,10 @@ func TestReadmeNamesEveryExpectedFailure(t *testing.T) {
 		}
 		return err
 	}))
-	readme, err := fs.ReadFile(repository, "README.md")
+	page, err := fs.ReadFile(repository, "docs/reference/known-issues.md")
 	require.NoError(t, err)
-	for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllSubmatch(readme, -1) {
+	for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllSubmatch(page, -1) {
 		listedNames = append(listedNames, string(match[1]))
 	}
-	require.ElementsMatch(t, expectedNames, listedNames, "README.md must name exactly the tests that call RequireFailure")
+	require.ElementsMatch(t, expectedNames, listedNames, "known-issues.md must name exactly the tests that call RequireFailure")
 }

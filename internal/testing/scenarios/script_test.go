@@ -80,11 +80,11 @@ func TestOnlyTheDeclaredFailureIsTolerated(t *testing.T) {
 	require.NoError(t, intermittent.checkResult(exitCodeCorrect, "PASS"))
 }
 
-func TestReadmeNamesEveryExpectedFailure(t *testing.T) {
-	readme, err := os.ReadFile("../../../README.md")
+func TestKnownIssuesNameEveryExpectedFailure(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/reference/known-issues.md")
 	require.NoError(t, err)
 	for _, s := range listScripts(t) {
-		isListed := regexp.MustCompile("`" + regexp.QuoteMeta(s.name) + "`").Match(readme)
-		require.Equal(t, s.expectedFailure != nil, isListed, "README.md must name scenario %s exactly if it has an expected-failure line", s.name)
+		isListed := regexp.MustCompile("`" + regexp.QuoteMeta(s.name) + "`").Match(page)
+		require.Equal(t, s.expectedFailure != nil, isListed, "known-issues.md must name scenario %s exactly if it has an expected-failure line", s.name)
 	}
 }
