@@ -20,7 +20,7 @@ The open bugs are the [known issues](../../docs/reference/known-issues.md).
 - [The restored sole voter of a standby's control group lost a confirmed cut, and kept its vote](restored-sole-voter-loses-cut.md)
 - [After `node recover`, a primary's restored sole voter passed the check of its learners](restored-sole-voter-passes-peer-check.md)
 - [A copy of a single site served beside its original](single-site-copy-serves-beside-original.md)
-- [A standby's leader that regains its majority reports a loss window without an end](resumed-leader-opens-loss-window.md) (open)
+- [A standby's leader that regains its majority reports a loss window without an end](resumed-leader-opens-loss-window.md)
 - [A restart just after a move ended a pinned snapshot](moved-replica-drops-snapshot.md)
 - [An evacuated standby node deleted a pinned snapshot when it returned](returned-node-deletes-snapshot.md)
 - [Copies from the middle of a move of the control group served beside their originals](copies-during-control-move-serve-beside-originals.md)

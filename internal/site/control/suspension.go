@@ -27,12 +27,13 @@ const maxElectionTermCount = 64
 
 // takeContinuity continues the run of the previous term's leader, if this process has followed it. With an enrolled witness,
 // whose record shows every lift, a split vote may lie in between, and this process may have been that leader.
+// A leader that regains its majority within its term continues too, because recording a suspension ends that term on half of the voters.
 func (n *nodeView) takeContinuity(term uint64) {
 	isContinuous := n.view.term+1 == term && n.view.leader != n.config.Self
 	if n.state.GetArbiterRecord().HasEnrolledWitness() {
 		isContinuous = n.view.term < term && term <= n.view.term+maxElectionTermCount
 	}
-	if !isContinuous {
+	if !isContinuous && n.view.term != term {
 		n.view.continuity = continuity{}
 	}
 }

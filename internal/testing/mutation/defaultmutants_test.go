@@ -40,6 +40,11 @@ var defaultMutants = []mutant{
 		replacement: `slices.IndexFunc(batch.Transactions, isClientCommit); false`,
 	},
 	{
+		name: "P7 a leader that regains its majority opens the loss window", test: "TestWindowStaysBoundedIfControlLeaderRegainsMajority",
+		original:    `!isContinuous && n.view.term != term`,
+		replacement: `!isContinuous`,
+	},
+	{
 		name: "Backup: the retention is shortened without a confirmation", test: "TestLocationKeepsItsRetention",
 		original:    `case requested < stored:`,
 		replacement: `case false:`,

@@ -9,7 +9,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // checkWindowAfterFollowerPause loses the primary and one control follower of the standby, pauses the other follower for pauseTime, and promotes the standby.
@@ -46,5 +45,5 @@ func checkWindowAfterFollowerPause(pauseTime time.Duration) error {
 func TestWindowStaysBoundedIfControlLeaderRegainsMajority(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkWindowAfterFollowerPause(0))
-	knownissue.RequireFailure(t, "^P7 loss window .*OPEN_ENDED", checkWindowAfterFollowerPause(timing.LeadershipGapTimeout/2))
+	require.NoError(t, checkWindowAfterFollowerPause(timing.LeadershipGapTimeout/2))
 }
