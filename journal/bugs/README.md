@@ -35,7 +35,7 @@ The open bugs are the [known issues](../../docs/reference/known-issues.md).
 - [The simulator reported two quorums after a standby's majority returned to a backup](simulator-rejects-returned-standby-history.md)
 - [A simulator script needed a control leader during an election](simulator-setup-fails-during-election.md)
 - [A promotion just after the standby's start failed with "was down before it had taken over"](starting-voter-fails-promotion.md)
-- [One standby node in a fast crash loop stops all writes](restarting-standby-node-stops-writes.md) (open)
+- [One standby node in a fast crash loop stops all writes](restarting-standby-node-stops-writes.md)
 - [Commits that only checked conditions filled a disk that was below `min_free_disk`](condition-only-commits-fill-disk.md)
 - [A bulk delete below `min_free_disk` fills the disk](bulk-delete-fills-disk.md)
 - [A short silence on a slow link left the outcomes of Java's queued commits unknown](java-abandons-queued-commits.md)

@@ -13,6 +13,9 @@ const (
 	EvacuationCheckInterval = 3 * time.Second
 )
 
+// MinStableUptime is how long a standby node that has crashed twice in a row must run before it replaces its outage logs, or holds others.
+const MinStableUptime = 2 * time.Second
+
 // ComputeOutageLogDelay returns how long the cut waits for a dead standby node before its shards get outage logs.
 // It is also how far behind a returned replica may be when the cut begins to wait for it again.
 func ComputeOutageLogDelay(lagLimit time.Duration) time.Duration {

@@ -91,7 +91,7 @@ func newLeader(node *nodeView, g *group) *leader {
 	l.sequencer = sequencer.New(node.env, g.replica, g.propose)
 	node.takeContinuity(l.term)
 	l.promotableAt = node.findLastPromotableTime()
-	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
+	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards)), crashLoops: crashLoops{}}
 	l.merges = mergeSupervisor{nodeView: node, monitor: &l.monitor, term: l.term}
 	l.sequencer.RaiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor, l.state.RestoredEpoch)))
 	l.sequencer.SetHandover(l.handover)

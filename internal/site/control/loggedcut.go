@@ -30,11 +30,9 @@ type outageEntry struct {
 	// report is the holder's newest, or nil.
 	report     *wire.OutageLogReport
 	receivedAt time.Duration
-	// isBlocked means that the replica cannot take the stream. blockedSince is when that first held after the replica had received
-	// receivedTimestamp, or zero. It outlasts a process that leads the shard and receives nothing.
-	isBlocked         bool
-	blockedSince      time.Duration
-	receivedTimestamp uint64
+	// isBlocked means that the replica cannot take the stream. blockedSince is when that began, or zero.
+	isBlocked    bool
+	blockedSince time.Duration
 	// maxGap is how far behind the visible cut the replica may be at gapTime, which is zero unless it reads the log.
 	maxGap, gapTime time.Duration
 }

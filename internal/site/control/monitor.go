@@ -26,6 +26,7 @@ type shardMonitor struct {
 	// outages is indexed by shard, and follows the state with outageStateVersion.
 	outages            []outageEntry
 	outageStateVersion uint64
+	crashLoops         crashLoops
 	// challengedAt is the time of the last history challenge.
 	challengedAt time.Duration
 	// isChallengeRequested is as in wire.SiteProgress.

@@ -23,6 +23,9 @@ const (
 // No cut is in flight beside such a state, so each interval of the cut comes from one receiver of each shard (O1).
 func (l *leader) maybeChangeOutageLogs() {
 	m := &l.monitor
+	for _, node := range l.localNodes {
+		m.crashLoops.recordLiveness(node, l.detector.IsDead(node), l.env.Now())
+	}
 	cut := max(l.group.machine.Cut, l.progress.Cut)
 	isNeeded := m.updateBlockedReplicas(cut) > 0 || l.state.Mode.Role.IsStandby() && len(l.state.OutageLogs) > 0
 	if l.isChangingReceivers = l.isChangingReceivers && l.isProposingState; !isNeeded || l.isProposingState || l.isProposingCut {
@@ -111,8 +114,8 @@ func (m *shardMonitor) updateBlockedReplicas(cut uint64) (blockedCount int) {
 		leader := entry.getLeader(m.detector, now)
 		if outage.isBlocked = needsRefill || leader == 0 || m.needsLogForLink(leader); outage.isBlocked {
 			outage.blockedSince, blockedCount = cmp.Or(outage.blockedSince, now), blockedCount+1
-		} else if entry.ResolvedTimestamp > outage.receivedTimestamp {
-			outage.blockedSince, outage.receivedTimestamp = 0, entry.ResolvedTimestamp
+		} else {
+			outage.blockedSince = 0
 		}
 	}
 	return blockedCount
@@ -136,13 +139,13 @@ func (m *shardMonitor) hasCaughtUp(shard kv.ShardID, cut uint64) bool {
 	// A log that has begun answers the challenge itself, and may have later commits than the replica.
 	isLogEmpty := m.outages[shard].report != nil && m.isOutageLogAwaitingCheck(shard)
 	hasLink := !m.hasLostOtherSite(leader) || isLogEmpty && !m.needsLogForLink(leader)
-	return entry.GetTimeline() == m.state.Mode.Timeline && entry.CheckedTimestamp >= cut && isHost && hasLink
+	return entry.GetTimeline() == m.state.Mode.Timeline && entry.CheckedTimestamp >= cut && isHost && hasLink && !m.isInCrashLoop(leader)
 }
 
 func (m *shardMonitor) needsNewOutageLog(shard kv.ShardID) bool {
 	now, delay := m.env.Now(), timing.ComputeOutageLogDelay(m.getLagLimit())
 	isDown := func(node uint32) bool {
-		return m.state.FindMember(node) == nil || m.detector.IsDead(kv.NodeID(node)) && m.detector.GetDowntime(kv.NodeID(node)) >= delay
+		return m.state.FindMember(node) == nil || m.isInCrashLoop(kv.NodeID(node)) || m.detector.IsDead(kv.NodeID(node)) && m.detector.GetDowntime(kv.NodeID(node)) >= delay
 	}
 	if open := m.state.FindOpenOutageLog(shard); open != nil {
 		isUnusable := m.outages[shard].report.GetIsBroken() || m.hasLostOtherSite(kv.NodeID(open.Holder))
@@ -170,6 +173,9 @@ type outageLogHolder struct {
 
 func (l *leader) listOutageLogHolders() (holders []outageLogHolder) {
 	for _, settings := range l.listLocalSettings() {
+		if l.monitor.isInCrashLoop(kv.NodeID(settings.Node)) {
+			continue
+		}
 		if settings.GetOutageLogBytes() == 0 || slices.Contains(l.state.MembershipTarget.GetLeaving(), settings.Node) || l.hasLostOtherSite(kv.NodeID(settings.Node)) {
 			continue
 		}

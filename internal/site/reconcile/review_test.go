@@ -1,6 +1,7 @@
 package reconcile_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -117,6 +118,13 @@ func TestDryRunCarriesRowsAcrossPages(t *testing.T) {
 	c.requireFailure(expected, "reconcile", "apply", "--all")
 }
 
+// findPossibleRepeat runs the check of --all in the test's process, which has the mutants.
+func (c testCluster) findPossibleRepeat() string {
+	reason, err := c.connect().FindPossibleRepeat(c.t.Context(), func(ctx context.Context) (*client.Client, error) { return client.Open(ctx, c.config) })
+	c.require(err)
+	return reason
+}
+
 func TestApplyOfAllIsRefusedOnceAClientHasCommitted(t *testing.T) {
 	t.Parallel()
 	c := startWithLostScripts(t, "add base -500", "put invoice due", "put receipt sent")
@@ -126,7 +134,9 @@ func TestApplyOfAllIsRefusedOnceAClientHasCommitted(t *testing.T) {
 	c.runCommand("reconcile", "apply", "--include-inserts", entries[1].Id)
 	c.requireFailure([]string{"1 entries were not applied", `creates key "receipt"`}, "reconcile", "apply", "--all")
 
+	require.Empty(t, c.findPossibleRepeat())
 	c.runScript("add other -500")
+	require.Contains(t, c.findPossibleRepeat(), "first at timestamp")
 	c.requireFailure([]string{"a client has committed since the fork", "--ids-from"}, "reconcile", "apply", "--all", "--include-inserts")
 	require.Contains(t, c.runCommand("reconcile", "apply", "--all", "--include-inserts", "--dry-run"), "1 entries would be applied")
 	c.requireKeys("base", "invoice", "other")
@@ -139,6 +149,7 @@ func TestApplyOfAllIsRefusedIfTheRepeatWasLostToo(t *testing.T) {
 	c := startWithLostScripts(t, "add card/1 -500")
 	c.runCommand("verify")
 	c.loseCommits(localcluster.West, localcluster.East, func() { c.runScript("add card/2 -500") })
+	require.Contains(t, c.findPossibleRepeat(), "lost too")
 	c.requireFailure([]string{"in a history that was lost too"}, "reconcile", "apply", "--all", "--include-inserts")
 	c.requireKeys("base")
 }

@@ -120,9 +120,9 @@ var outageMutants = []mutant{
 		replacement: `return false &&`,
 	},
 	{
-		name: "P6 a replica that receives nothing between two crashes gets no outage log", test: "TestWritesOutlastCrashLoopOfStandbyNode",
-		original:    `else if entry.ResolvedTimestamp > outage.receivedTimestamp {`,
-		replacement: `else {`,
+		name: "P6 a node in a crash loop counts as running", test: "TestWritesOutlastCrashLoopOfDistantStandbyNode",
+		original:    `isLooping: run.isLooping || run.isAlive`,
+		replacement: `isLooping: false`,
 	},
 	{
 		name: "P9 a replica need not gain on the cut", test: "TestReplicaAtSpeedOfCutCatchesUp",

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
 // requireCommitsBesideCrashLoop restarts one standby node every 150 to 700 ms. In some seeds, each process leads its shards and receives nothing.
@@ -32,10 +30,8 @@ func TestWritesOutlastCrashLoopOfStandbyNode(t *testing.T) {
 
 func TestWritesOutlastCrashLoopOfDistantStandbyNode(t *testing.T) {
 	t.Parallel()
-	knownissue.RequireFailure(t, "^"+writeProgressCheck, searchSeeds(func(seed uint64) error {
-		return checkScriptAlone(Options{Seed: seed, standbyShapes: outageShapes}, func(s *simulation, p *process) {
-			s.scenario.linkLatency = 150 * time.Millisecond
-			s.requireCommitsBesideCrashLoop(p)
-		})
-	}))
+	runSeeds(t, Options{standbyShapes: outageShapes}, func(s *simulation, p *process) {
+		s.scenario.linkLatency = 150 * time.Millisecond
+		s.requireCommitsBesideCrashLoop(p)
+	}, 12)
 }
