@@ -9,7 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
-// AnyAge, as the maximum age of a standby read, accepts a state of any age, and one whose age is unknown.
+// AnyAge is the maximum age with which a standby read accepts every state, also one whose age is unknown.
 const AnyAge time.Duration = math.MaxInt64
 
 // maxStandbyBehindRetries lets other nodes answer, because one that is cut off from its site knows only an old cut.
