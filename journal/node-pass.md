@@ -37,3 +37,27 @@ On 12 cores of a machine with a load average above 100: 3 nodes, 32 shards, 4 wo
 
 Each node had 1.4 threads waiting for a core in such runs, and a pass that loses its core delays all of its later stages.
 In virtual time, where computing is free, the p50 fell from 6.6 to 6.1 ms.
+
+### Switched within one run
+
+Every process changed its variant every 500 ms by the wall clock, for 45 s at 60,000 commits/s with the standby. The error is one standard error.
+A first attempt had four variants, whose cycle of 2 s aliased with the audit of every second. Only its variants of the same parity are compared here.
+
+| Change | Primary µs per commit | Standby | Kept |
+|---|---|---|---|
+| Own goroutines at 1 ms, against passes at 1.5 ms | 103.1 ± 1.4, 87.1 ± 1.6 | | Yes |
+| The whole flush interval at 1, 1.5 and 2 ms, on disk | 96.5 ± 1.6, 90.1 ± 1.5, 84.0 ± 1.1 | | 2 ms from 44,000 requests/s per node |
+| A standby in passes of 4 ms, while it receives over 2 MB/s | | 19.0 ± 0.2, 19.4 ± 0.7 | No. It switched 20% less, but polled its 48 sockets mostly in vain. |
+| 2 ms of timer slack for `sysmon` | 92.9 ± 1.0, 90.3 ± 0.9 | 20.7, 20.4 | No. It needs `CAP_SYS_NICE`, and a guess at which thread that is. |
+
+### What the longer interval costs
+
+In virtual time at 80,000 commits/s:
+
+| | p50 | p99 | Reads and writes per commit |
+|---|---|---|---|
+| 1 ms | 6.0 | 9.6 | 0.76 |
+| 2 ms | 11.8 | 22.4 | 0.33 |
+| 2 ms, with responses and log syncs at the end of a pass, and acknowledgments sent at once | 10.4 | 18.8 | 0.37 |
+
+I expected 8 ms from the last row. The client's own two waits, the wait for a shard's next entry and a round trip between two nodes remain, each of which is a whole interval.

@@ -321,7 +321,7 @@ func (b *batchStream) wakeSender() { wakeup.Notify(b.senderWakeup) }
 // answered. stalled runs while a send is blocked.
 func (b *batchStream) sendResponses(stalled *time.Timer) error {
 	var taken []sizedResponse
-	var spacer flush.Spacer
+	pacer := b.frontend.runtime.NewFlushPacer()
 	b.blockedSendTimer = time.AfterFunc(blockedSendDelay, b.detachReady)
 	b.blockedSendTimer.Stop()
 	message := &outgoingBatch{}
@@ -335,7 +335,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 			return b.stream.Context().Err()
 		}
 		if b.isBusy() {
-			spacer.Wait(b.frontend.runtime.GetFlushIntervals().Write, b.urgentWakeup)
+			pacer.Wait(b.frontend.runtime.GetFlushIntervals().Write, b.urgentWakeup)
 		}
 		b.mutex.Lock()
 		taken, b.ready, b.isSendBlocked = b.ready, taken[:0], false

@@ -266,7 +266,7 @@ func (s *server) openStorage(options Options) error {
 	log, err := s.directory.openLog(wal.Options{
 		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
 		OnFailure: s.runtime.Abort, Logger: s.logger,
-		GetSyncInterval: func() time.Duration { return s.runtime.GetFlushIntervals().GetLogSync() },
+		WaitAfterWrite: s.runtime.NewLogPacer(),
 		OnWrite: func(duration time.Duration, byteCount int) {
 			pacer.RecordLogWrite(duration, byteCount)
 			s.runtime.Stages[stagetime.LogSync].Record(duration, 1)

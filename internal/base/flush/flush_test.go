@@ -20,7 +20,8 @@ func TestIntervalsFollowRoundTripLoadAndSiteSize(t *testing.T) {
 		{"light load on a fast network", 300 * microsecond, 3000, 36, flush.Intervals{}},
 		{"light load on a slow network", 3 * millisecond, 3000, 6, flush.Intervals{Write: 750 * microsecond}},
 		{"medium load", 300 * microsecond, 14_000, 6, flush.Intervals{Write: 500 * microsecond, Batch: 250 * microsecond}},
-		{"heavy load on a slow network", 10 * millisecond, 60_000, 6, flush.Intervals{Write: 2500 * microsecond, Batch: 500 * microsecond, FetchesShareWrites: true}},
+		{"peak load", 300 * microsecond, 90_000, 3, flush.Intervals{Write: 2 * millisecond, Batch: millisecond}},
+		{"heavy load on a slow network", 10 * millisecond, 24_000, 6, flush.Intervals{Write: 2500 * microsecond, Batch: 500 * microsecond, FetchesShareWrites: true}},
 		{"heavy load in a large site", 10 * millisecond, 60_000, 30, flush.Intervals{Write: 3 * millisecond, Batch: 1500 * microsecond, FetchesShareWrites: true}},
 		{"beyond the limit", time.Second, 60_000, 100, flush.Intervals{Write: flush.MaxInterval, Batch: flush.MaxInterval / 2, FetchesShareWrites: true}},
 	} {

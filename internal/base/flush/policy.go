@@ -22,6 +22,8 @@ const (
 	// A busy node has minBusyInterval or, in a large site, intervalPerNode for each node, which is 10,000 writes per second.
 	minBusyInterval = time.Millisecond
 	intervalPerNode = 100 * time.Microsecond
+	// Beyond busyRequestRate the interval keeps growing, up to peakInterval. See journal/node-pass.md.
+	peakInterval = 2 * time.Millisecond
 	// intervalStep keeps the interval, and so the times of aligned flushes, from changing with every sample.
 	intervalStep = minBusyInterval / 4
 	// minPassBatch is the Intervals.Batch from which a node runs in passes. A timer cannot keep much shorter intervals.
@@ -68,7 +70,7 @@ func (intervals Intervals) GetProposal() time.Duration {
 	return max(intervals.GetRound(), syncsPerProposal*intervals.GetLogSync())
 }
 
-// GetLogSync applies to the write-ahead log. On a primary, it depends only on the load.
+// GetLogSync applies to the write-ahead log while no passes run. On a primary, it depends only on the load.
 func (intervals Intervals) GetLogSync() time.Duration {
 	if intervals.IsStandby {
 		return standbyLogSyncInterval
@@ -96,9 +98,9 @@ func (p *Policy) Update(now time.Duration, requestCount uint64, nodeCount int) I
 	p.requestRate = (p.requestRate*rateWindow.Seconds() + float64(requestCount-p.requestCount)) / (rateWindow + now - p.updateTime).Seconds()
 	p.updateTime, p.requestCount = now, requestCount
 
-	load := min(max((p.requestRate-lightRequestRate)/(busyRequestRate-lightRequestRate), 0), 1)
+	load := max((p.requestRate-lightRequestRate)/(busyRequestRate-lightRequestRate), 0)
 	busyInterval := min(max(time.Duration(nodeCount)*intervalPerNode, minBusyInterval), MaxInterval)
-	interval := time.Duration(load * float64(busyInterval)).Round(intervalStep)
+	interval := min(time.Duration(load*float64(busyInterval)), max(busyInterval, peakInterval)).Round(intervalStep)
 	intervals := Intervals{Write: interval, Batch: interval / 2}
 	if p.roundTrip >= slowRoundTrip {
 		intervals.FetchesShareWrites = interval > 0

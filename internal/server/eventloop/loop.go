@@ -220,7 +220,7 @@ func (l *Loop) PostMessages(envelopes []actor.Envelope) {
 		}
 	}
 	l.postedLocal.flush(dropOnOverflow)
-	l.postedRemote.Flush()
+	l.postedRemote.FlushBetweenPasses()
 }
 
 // Go implements actor.Env.

@@ -47,6 +47,7 @@ func (r *recorder) Flush() { r.calls = append(r.calls, "flush") }
 type recordingOutbox struct{ added, flushed int }
 
 func (o *recordingOutbox) Add(kv.NodeID, wire.Message) { o.added++ }
+func (o *recordingOutbox) FlushBetweenPasses()         { o.Flush() }
 func (o *recordingOutbox) Flush()                      { o.flushed = o.added }
 
 type testNode struct {
@@ -235,7 +236,7 @@ func TestBatchesAreSpacedOutOnlyUnderLoad(t *testing.T) {
 			return loop.Stats.BatchCount.Load()
 		}
 		// The lower rate paces the loop's own goroutine, and the higher one runs it in passes.
-		for requestRate, expected := range map[int]uint64{15_000: 4000, 40_000: 1000} {
+		for requestRate, expected := range map[int]uint64{15_000: 4000, 25_000: 1000, 60_000: 500} {
 			if count := countBatches(requestRate); count < expected-1 || count > expected+1 {
 				t.Errorf("%d batches per second at %d requests per second, expected %d", count, requestRate, expected)
 			}

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -21,6 +22,7 @@ func (r *Runtime) SetSockets(sockets Sockets) { r.sockets = sockets }
 // passControl switches a node between its loops' own goroutines and passes.
 type passControl struct {
 	scheduler *pass.Scheduler
+	counter   *pass.Counter
 	// loops omits the agent, whose heartbeats and epochs must not wait for a pass.
 	loops    []*Loop
 	sockets  Sockets
@@ -30,11 +32,12 @@ type passControl struct {
 func (r *Runtime) newPassControl() *passControl {
 	gateway, workers := r.loops[actor.Gateway:actor.Gateway+1], r.loops[actor.FirstWorker:]
 	// A request passes the gateway on its way to a worker, and again on its way back.
-	stages := []*pass.Stage{newLoopStage(gateway), newLoopStage(workers), newLoopStage(gateway)}
+	counter := []pass.Task{&r.passCounter}
+	stages := []*pass.Stage{newLoopStage(gateway), newLoopStage(workers), newLoopStage(gateway), {ListTasks: func() []pass.Task { return counter }}}
 	if r.sockets != nil {
-		stages = append(append([]*pass.Stage{{ListTasks: r.sockets.ListReaders}}, stages...), &pass.Stage{ListTasks: r.sockets.ListWriters})
+		stages = slices.Concat([]*pass.Stage{{ListTasks: r.sockets.ListReaders}}, stages, []*pass.Stage{{ListTasks: r.sockets.ListWriters}})
 	}
-	return &passControl{scheduler: pass.NewScheduler(r.lifetime, stages), loops: append([]*Loop{gateway[0]}, workers...), sockets: r.sockets}
+	return &passControl{scheduler: pass.NewScheduler(r.lifetime, stages), counter: &r.passCounter, loops: slices.Concat(gateway, workers), sockets: r.sockets}
 }
 
 func newLoopStage(loops []*Loop) *pass.Stage {
@@ -50,6 +53,7 @@ func (c *passControl) setInterval(interval time.Duration) {
 	c.scheduler.SetInterval(interval)
 	if isActive := interval > 0; isActive != c.isActive {
 		c.isActive = isActive
+		c.counter.SetRunning(isActive)
 		for _, loop := range c.loops {
 			loop.mailbox.setPolled(isActive)
 		}
@@ -57,4 +61,10 @@ func (c *passControl) setInterval(interval time.Duration) {
 			c.sockets.SetPolled(isActive)
 		}
 	}
+}
+
+// stop follows the end of the runtime's lifetime. The log and the connections still flush afterwards.
+func (c *passControl) stop() {
+	c.setInterval(0)
+	c.scheduler.Wait()
 }

@@ -29,12 +29,15 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/server/forwarding"
+	"github.com/jinhai-freight/plimsoll/internal/sys/pass"
 )
 
 // Outbox collects one loop's messages to other nodes.
 type Outbox interface {
 	Add(to kv.NodeID, message wire.Message)
 	Flush()
+	// FlushBetweenPasses is Flush for a goroutine whose messages would otherwise wait for the end of the next pass.
+	FlushBetweenPasses()
 }
 
 // Config describes the node.
@@ -75,6 +78,7 @@ type Runtime struct {
 	siteNodeCount atomic.Int64
 	interceptor   atomic.Pointer[Interceptor]
 	sockets       Sockets
+	passCounter   pass.Counter
 }
 
 // New creates a loop for each actor. The loops queue events until Start is called.
@@ -120,7 +124,7 @@ func (r *Runtime) sendTicks() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	passes := r.newPassControl()
-	defer passes.scheduler.Wait()
+	defer passes.stop()
 	for {
 		timer.Reset(timing.TickInterval - r.Now()%timing.TickInterval)
 		select {

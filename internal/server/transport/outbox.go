@@ -92,6 +92,14 @@ func (o *Outbox) Flush() {
 	o.open = o.open[:0]
 }
 
+// FlushBetweenPasses is Flush, but does not leave the frames to a pass.
+func (o *Outbox) FlushBetweenPasses() {
+	for _, frame := range o.open {
+		frame.isUrgent = frame.isUrgent || frame.connection.isFlushedByPasses()
+	}
+	o.Flush()
+}
+
 func (o *Outbox) takeBuffer() []byte {
 	last := len(o.spareBuffers) - 1
 	if last < 0 {

@@ -38,8 +38,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnWrite is called on the writer goroutine after each frame of batches, with the time of its sync and the manifest's. It must not block.
 	OnWrite func(duration time.Duration, byteCount int)
-	// GetSyncInterval returns the minimum time between the starts of two writes; default zero.
-	GetSyncInterval func() time.Duration
+	// WaitAfterWrite keeps the frames apart. The writer goroutine calls it with the duration of each. By default it returns at once.
+	WaitAfterWrite func(elapsed time.Duration)
 	// Logger receives warnings about disk space; by default they are discarded.
 	Logger *slog.Logger
 }
@@ -55,8 +55,8 @@ func (o *Options) applyDefaults(totalBytes uint64) error {
 	if o.OnWrite == nil {
 		o.OnWrite = func(time.Duration, int) {}
 	}
-	if o.GetSyncInterval == nil {
-		o.GetSyncInterval = func() time.Duration { return 0 }
+	if o.WaitAfterWrite == nil {
+		o.WaitAfterWrite = func(time.Duration) {}
 	}
 	if o.OnFailure == nil {
 		o.OnFailure = func(error) {}

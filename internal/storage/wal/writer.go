@@ -61,7 +61,7 @@ func (w *writer) writeUntilClosed() error {
 			if duration := time.Since(start); duration > slowWriteDuration {
 				w.log.options.Logger.Debug("slow log write", "duration", duration, "bytes", len(w.body))
 			}
-			time.Sleep(w.log.options.GetSyncInterval() - time.Since(start))
+			w.log.options.WaitAfterWrite(time.Since(start))
 		case isClosed:
 			return nil
 		default:
