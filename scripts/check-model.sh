@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Checks the model of the arbiter protocol exhaustively, and requires a violation in each of its broken variants.
+# Checks the models of the arbiter protocol and of epoch fetches exhaustively, and requires a violation in each of their broken variants.
 # It needs spin and gcc. MAX_GENERATION is the number of successive decisions in a run.
 #
 # usage: scripts/check-model.sh [MAX_GENERATION]
 set -euo pipefail
-model="$(cd "$(dirname "$0")/.." && pwd)/internal/site/arbiter/arbiter.pml"
+root=$(cd "$(dirname "$0")/.." && pwd)
+model=$root/internal/site/arbiter/arbiter.pml
 max_generation=${1:-2}
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -32,9 +33,15 @@ without_witness_pid=$!
 check_variant 0 ATTACH &
 with_attachment_pid=$!
 status=0
-for macro in $(grep -oE 'BROKEN_[A-Z_]+' "$model" | sort -u); do
-  check_variant 1 "$macro" || status=1
-done
+check_broken_variants() {
+  for macro in $(grep -oE 'BROKEN_[A-Z_]+' "$model" | sort -u); do
+    check_variant 1 "$macro" || status=1
+  done
+}
+check_broken_variants
+model=$root/internal/gateway/epochrelay/relay.pml
+check_variant 0 EPOCH_FETCHES || status=1
+check_broken_variants
 wait "$with_witness_pid" || status=1
 wait "$without_witness_pid" || status=1
 wait "$with_attachment_pid" || status=1

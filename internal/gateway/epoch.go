@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/epochrelay"
 )
 
 const (
@@ -17,7 +18,9 @@ const (
 	// busy. Their results then start a postponed fetch long before the next tick.
 	busyCallCount = 32
 	// With one fetch at a time, a call would wait for the rest of the previous fetch first.
-	maxFetchCount = 4
+	maxSeparateFetchCount = 4
+	// Fetches that share the writes of data cost no packets, so more are in flight, and several start per write interval.
+	maxFetchCount, sharedFetchesPerWrite = 16, 2
 	// maxHealthyTickCount is how many ticks a fetch may take before commits stop
 	// taking locks that only the fetch can release.
 	maxHealthyTickCount = 1
@@ -36,7 +39,7 @@ type epochFetch struct {
 	workers       []*wire.FreshEpochRequest
 	startTime     time.Duration
 	startWallTime int64
-	responses     []*wire.EpochResponse
+	responses     wire.EpochResponses
 	requestTimes  []time.Duration
 	// usesDataLane describes the first transmission.
 	usesDataLane bool
@@ -59,6 +62,9 @@ type epochFetcher struct {
 	initialOrigin int64
 	// voters is from the latest response of a sequencer. While the control group moves, some are outside its placement.
 	voters []uint64
+	relays epochrelay.Selector
+	// answerLocally, which may be nil, returns the response of this node's control replica, or nil if its agent must answer.
+	answerLocally func(*wire.EpochRequest) *wire.EpochResponse
 
 	// The fetches in (finished, started] are in flight. One that another timeline's sequencer answers finishes unserved.
 	requested, started, finished, served fetchNumber
@@ -95,10 +101,19 @@ type epochFetcher struct {
 }
 
 func newEpochFetcher(env actor.Env, self kv.NodeID) *epochFetcher {
-	return &epochFetcher{env: env, self: self, sequenceBase: env.Random(), initialOrigin: env.WallTime().UnixNano() - int64(env.Now())}
+	return &epochFetcher{env: env, self: self, sequenceBase: env.Random(), initialOrigin: env.WallTime().UnixNano() - int64(env.Now()), relays: epochrelay.NewSelector(self, 0)}
 }
 
-func (f *epochFetcher) setSite(site *wire.SiteState) { f.site = site }
+// ConfigureEpochFetches must precede the gateway's first event. minRelayedNodeCount is that of epochrelay.NewSelector.
+// answerLocally returns the response of the node's own control replica, or nil if the request must go to its agent.
+func (g *Gateway) ConfigureEpochFetches(minRelayedNodeCount int, answerLocally func(*wire.EpochRequest) *wire.EpochResponse) {
+	g.epochs.relays, g.epochs.answerLocally = epochrelay.NewSelector(g.config.NodeID, minRelayedNodeCount), answerLocally
+}
+
+func (f *epochFetcher) setSite(site *wire.SiteState) {
+	f.site = site
+	f.relays.SetSite(site)
+}
 
 // requestFetch returns the number of a fetch that has not been sent yet.
 func (f *epochFetcher) requestFetch() fetchNumber {
@@ -192,38 +207,6 @@ func (f *epochFetcher) reset() {
 	f.unansweredTickCount, f.newest, f.history, f.expired = 0, 0, nil, 0
 }
 
-// addResponse returns the leader's response once a majority of its voters has
-// reported no higher term, and nil until then. Every response was created after
-// the fetch began, so no later leader had issued an epoch by then.
-func (f *epochFetch) addResponse(response *wire.EpochResponse) *wire.EpochResponse {
-	// Within a term, a leader's later response may name other voters, so it replaces the earlier one.
-	index := slices.IndexFunc(f.responses, func(known *wire.EpochResponse) bool {
-		return known.ReplicaId == response.ReplicaId && known.Term == response.Term
-	})
-	if index < 0 {
-		f.responses = append(f.responses, response)
-	} else if response.Epoch > f.responses[index].Epoch {
-		f.responses[index] = response
-	}
-	for _, leader := range f.responses {
-		if leader.Epoch != 0 && f.countConfirmations(leader) > len(leader.Voters)/2 {
-			return leader
-		}
-	}
-	return nil
-}
-
-func (f *epochFetch) countConfirmations(leader *wire.EpochResponse) (count int) {
-	for _, voter := range leader.Voters {
-		if slices.ContainsFunc(f.responses, func(response *wire.EpochResponse) bool {
-			return response.ReplicaId == voter && response.Term <= leader.Term
-		}) {
-			count++
-		}
-	}
-	return count
-}
-
 func (f *epochFetcher) recordEpoch(epoch kv.Epoch, now time.Duration) {
 	f.newest = max(f.newest, epoch)
 	if len(f.history) == 0 || now-f.history[len(f.history)-1].time >= time.Second {
@@ -247,31 +230,47 @@ func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 	fetch.startTime, fetch.responses = f.env.Now(), fetch.responses[:0]
 	fetch.startWallTime = wire.ClampWallTime(f.env.WallTime(), f.env.Now(), f.clock.minOrigin, f.clock.maxOrigin)
 	f.assignDueWorkers(fetch)
-	// Under load, the data connections send a packet per flush interval anyway.
-	fetch.usesDataLane = f.env.GetFlushIntervals().FetchesShareWrites && f.env.Now() >= f.dataLaneRetryTime
-	f.sendRequest(fetch.usesDataLane)
+	fetch.usesDataLane = f.sharesWrites()
+	f.sendRequest(f.relays.SelectRelay(f.env.Now()), fetch.usesDataLane)
 	return true
+}
+
+// sharesWrites is true under load, when the data connections to the control nodes send a packet per flush interval anyway.
+func (f *epochFetcher) sharesWrites() bool {
+	return f.env.GetFlushIntervals().FetchesShareWrites && f.env.Now() >= f.dataLaneRetryTime && !f.relays.UsesRelays()
 }
 
 func (f *epochFetcher) isFetchDue(callCount int) bool {
 	isBusy, intervals := callCount-f.requestCount >= busyCallCount, f.env.GetFlushIntervals()
+	maxCount, overlapInterval, busyInterval := maxSeparateFetchCount, intervals.GetRound(), intervals.Write
+	if f.sharesWrites() {
+		// The fetch waits for the next write anyway. A wait of a round before that would double its delay.
+		busyInterval /= sharedFetchesPerWrite
+		maxCount, overlapInterval = maxFetchCount, busyInterval
+	}
 	elapsed := f.env.Now() - f.getFetch(f.started).startTime
-	mayStart := f.countInFlight() == 0 || f.countInFlight() < maxFetchCount && elapsed >= intervals.GetRound()
-	return mayStart && !f.isPaused && (!isBusy || elapsed >= intervals.Write) && f.hasDemand()
+	mayStart := f.countInFlight() == 0 || f.countInFlight() < maxCount && elapsed >= overlapInterval
+	return mayStart && !f.isPaused && (!isBusy || elapsed >= busyInterval) && f.hasDemand()
 }
 
-func (f *epochFetcher) sendRequest(usesDataLane bool) {
+// sendRequest sends the newest fetch to relay or, if that is zero, to the control replicas.
+func (f *epochFetcher) sendRequest(relay kv.NodeID, usesDataLane bool) {
 	f.sendTime = f.env.Now()
-	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane, SendWallTime: f.initialOrigin + int64(f.sendTime)}
-	request.UsedEpoch, request.Timeline = uint64(f.used.Epoch), f.used.Timeline
-	placed := f.site.GetControl().GetNodes()
-	for _, node := range placed {
-		f.env.Send(kv.NodeID(node), request)
+	sequence, wallTime := f.getSequence(f.started), f.initialOrigin+int64(f.sendTime)
+	if relay != 0 {
+		f.env.Send(relay, &wire.EpochRelayRequest{Sequence: sequence, SendWallTime: wallTime, UsedEpoch: uint64(f.used.Epoch), Timeline: f.used.Timeline})
+		return
 	}
-	for _, voter := range f.voters {
-		if node := kv.NodeOfReplica(voter); !slices.Contains(placed, uint32(node)) && f.site.FindMember(uint32(node)) != nil {
-			f.env.Send(node, request)
+	request := &wire.EpochRequest{Sequence: sequence, UsesDataLane: usesDataLane, SendWallTime: wallTime}
+	request.UsedEpoch, request.Timeline = uint64(f.used.Epoch), f.used.Timeline
+	for node := range f.site.ListEpochResponders(f.voters) {
+		var message wire.Message = request
+		if node == f.self && f.answerLocally != nil {
+			if response := f.answerLocally(request); response != nil {
+				message = response
+			}
 		}
+		f.env.Send(node, message)
 	}
 }
 
@@ -281,16 +280,20 @@ func (f *epochFetcher) tick() {
 	case f.countInFlight() > 0:
 		f.unansweredTickCount++
 		if now-f.sendTime >= timing.EpochRetransmitInterval {
-			f.sendRequest(false)
+			f.sendRequest(0, false)
 		}
 	case now.Truncate(timing.IdleFetchInterval) > f.sendTime || f.newest == 0:
 		f.isIdleFetchDue = true
 	}
 }
 
-// compareClock takes any response of the control replica on node, also one to a finished fetch.
+// compareClock takes any response that node has sent, also one to a finished fetch.
 func (f *epochFetcher) compareClock(node kv.NodeID, response *wire.EpochResponse) {
 	isOwnFetch := fetchNumber(response.Sequence-f.sequenceBase) <= f.started
+	if isOwnFetch && response.IsRelayed {
+		f.relays.RecordResponse(node)
+		node = kv.NodeOfReplica(response.ReplicaId)
+	}
 	if isOwnFetch && node != f.self && response.RequestWallTime != 0 {
 		offset := clockOffset{node, response.WallTime - int64(f.env.Now()), response.WallTime - (response.RequestWallTime - f.initialOrigin)}
 		f.clock.addOffset(offset, f.site.GetControl().GetNodes())
@@ -307,7 +310,7 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 		f.voters = response.Voters
 	}
 	answered := f.getFetch(number)
-	leader := answered.addResponse(response)
+	leader := answered.responses.AddResponse(response)
 	if leader == nil {
 		return epochSample{}, false
 	}
@@ -337,10 +340,13 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 // recordRoundTrip takes the response that has completed fetch.
 func (f *epochFetcher) recordRoundTrip(fetch *epochFetch, response *wire.EpochResponse) {
 	roundTrip := f.env.Now() - fetch.startTime
-	if response.UsesDataLane {
+	switch {
+	case response.IsRelayed:
+		roundTrip /= 2
+	case response.UsesDataLane:
 		// Each direction has waited half an interval on average.
 		roundTrip -= f.env.GetFlushIntervals().Write
-	} else if fetch.usesDataLane {
+	case fetch.usesDataLane:
 		f.dataLaneRetryTime = f.env.Now() + timing.DataLaneRetryDelay
 	}
 	f.env.RecordRoundTrip(roundTrip)

@@ -73,6 +73,7 @@ func (g *Gateway) applyProgress() {
 func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 	previouslyDead := g.deadNodes
 	g.deadNodes = liveness.Dead
+	g.epochs.relays.SetLiveness(liveness)
 	g.router.intermediates = g.listIntermediates()
 	g.hasUncheckedRestore, g.isUnvouched = liveness.HasUncheckedRestore, liveness.IsUnvouched
 	if g.isWithdrawn = liveness.Withdrawn; g.isWithdrawn {

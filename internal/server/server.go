@@ -326,7 +326,7 @@ func (s *server) startActors() (err error) {
 		AutoFailoverDelay: s.deployment.AutoFailoverDelay.Duration, AllowsFewerReplicas: s.deployment.AllowFewerReplicas,
 		FeedBytes: int(s.budgets.feedBytes), CommitArchiveBytes: uint64(s.budgets.CommitArchive), OutageLogBytes: s.budgets.GetOutageLogBytes(),
 	}, node.Host{
-		GetEnv: s.getEnv, DeliverRelay: relays.deliver, Forwarder: s.runtime.Forwarder,
+		GetEnv: s.getEnv, ReadClocks: s.runtime.ReadClocks, DeliverRelay: relays.deliver, Forwarder: s.runtime.Forwarder,
 		Log: s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,
 	})
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // noticeSlotCount exceeds the fetches that are usually in flight for one shard's reads.
-const noticeSlotCount = 32
+const noticeSlotCount = 64
 
 // noticedRound is the round that a wire.ReadNotice has requested.
 type noticedRound struct{ fetchSequence, round uint64 }

@@ -61,6 +61,9 @@ type Env interface {
 	Logger() *slog.Logger
 }
 
+// ClockReader returns the current values of Env.Now and Env.WallTime. Any goroutine may call it.
+type ClockReader func() (now time.Duration, wallTime time.Time)
+
 // Envelope is a message with its destination.
 type Envelope struct {
 	To      kv.NodeID

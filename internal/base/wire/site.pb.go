@@ -3273,10 +3273,12 @@ type EpochRequest struct {
 	// The sender's wall time at its start plus its monotonic time since then, in Unix nanoseconds.
 	SendWallTime int64 `protobuf:"fixed64,3,opt,name=send_wall_time,json=sendWallTime,proto3" json:"send_wall_time,omitempty"`
 	// The highest epoch of timeline that the sender's node has used, from deployment version 3. The sequencer issues a higher one (T7).
-	UsedEpoch     uint64 `protobuf:"varint,4,opt,name=used_epoch,json=usedEpoch,proto3" json:"used_epoch,omitempty"`
-	Timeline      uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UsedEpoch uint64 `protobuf:"varint,4,opt,name=used_epoch,json=usedEpoch,proto3" json:"used_epoch,omitempty"`
+	Timeline  uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// A relay also gets this many epochs after that of the response, from deployment version 6.
+	ExtraEpochCount uint32 `protobuf:"varint,380,opt,name=extra_epoch_count,json=extraEpochCount,proto3" json:"extra_epoch_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EpochRequest) Reset() {
@@ -3344,6 +3346,83 @@ func (x *EpochRequest) GetTimeline() uint64 {
 	return 0
 }
 
+func (x *EpochRequest) GetExtraEpochCount() uint32 {
+	if x != nil {
+		return x.ExtraEpochCount
+	}
+	return 0
+}
+
+// EpochRelayRequest asks a node to fetch for the sender, from deployment version 6. The fields are
+// those of EpochRequest. The answer is a copy of the responses that have completed the relay's fetch.
+type EpochRelayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	SendWallTime  int64                  `protobuf:"fixed64,2,opt,name=send_wall_time,json=sendWallTime,proto3" json:"send_wall_time,omitempty"`
+	UsedEpoch     uint64                 `protobuf:"varint,3,opt,name=used_epoch,json=usedEpoch,proto3" json:"used_epoch,omitempty"`
+	Timeline      uint64                 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochRelayRequest) Reset() {
+	*x = EpochRelayRequest{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochRelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochRelayRequest) ProtoMessage() {}
+
+func (x *EpochRelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochRelayRequest.ProtoReflect.Descriptor instead.
+func (*EpochRelayRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *EpochRelayRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *EpochRelayRequest) GetSendWallTime() int64 {
+	if x != nil {
+		return x.SendWallTime
+	}
+	return 0
+}
+
+func (x *EpochRelayRequest) GetUsedEpoch() uint64 {
+	if x != nil {
+		return x.UsedEpoch
+	}
+	return 0
+}
+
+func (x *EpochRelayRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 // EpochResponse comes from a control replica that may vote. A fetch is complete
 // once it has a response with an epoch, and a majority of the voters named there
 // (that response included) have reported a term no higher than its term.
@@ -3356,6 +3435,8 @@ type EpochResponse struct {
 	// The request's send_wall_time, and the responder's uncorrected wall time. Older releases set neither.
 	RequestWallTime int64 `protobuf:"fixed64,8,opt,name=request_wall_time,json=requestWallTime,proto3" json:"request_wall_time,omitempty"`
 	WallTime        int64 `protobuf:"fixed64,9,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// The sender is a relay, and replica_id names the responder.
+	IsRelayed bool `protobuf:"varint,380,opt,name=is_relayed,json=isRelayed,proto3" json:"is_relayed,omitempty"`
 	// The remaining fields are set by the leader only.
 	Epoch             uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Voters            []uint64 `protobuf:"fixed64,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
@@ -3375,7 +3456,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3468,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3481,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -3443,6 +3524,13 @@ func (x *EpochResponse) GetWallTime() int64 {
 		return x.WallTime
 	}
 	return 0
+}
+
+func (x *EpochResponse) GetIsRelayed() bool {
+	if x != nil {
+		return x.IsRelayed
+	}
+	return false
 }
 
 func (x *EpochResponse) GetEpoch() uint64 {
@@ -3579,7 +3667,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[28]
+	mi := &file_internal_base_wire_site_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3679,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[28]
+	mi := &file_internal_base_wire_site_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3692,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{28}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -3898,7 +3986,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[29]
+	mi := &file_internal_base_wire_site_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +3998,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[29]
+	mi := &file_internal_base_wire_site_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4011,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{29}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3944,7 +4032,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[30]
+	mi := &file_internal_base_wire_site_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4044,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[30]
+	mi := &file_internal_base_wire_site_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,14 +4383,21 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fpeer_version\x18\x01 \x01(\x04R\vpeerVersion\"H\n" +
 	"\x0eConnectionLost\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\"\n" +
-	"\ris_data_stall\x18\x02 \x01(\bR\visDataStall\"\xb1\x01\n" +
+	"\ris_data_stall\x18\x02 \x01(\bR\visDataStall\"\xde\x01\n" +
 	"\fEpochRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
 	"\x0euses_data_lane\x18\x02 \x01(\bR\fusesDataLane\x12$\n" +
 	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\x12\x1d\n" +
 	"\n" +
 	"used_epoch\x18\x04 \x01(\x04R\tusedEpoch\x12\x1a\n" +
-	"\btimeline\x18\x05 \x01(\x06R\btimeline\"\xf6\x03\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\x12+\n" +
+	"\x11extra_epoch_count\x18\xfc\x02 \x01(\rR\x0fextraEpochCount\"\x90\x01\n" +
+	"\x11EpochRelayRequest\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
+	"\x0esend_wall_time\x18\x02 \x01(\x10R\fsendWallTime\x12\x1d\n" +
+	"\n" +
+	"used_epoch\x18\x03 \x01(\x04R\tusedEpoch\x12\x1a\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\"\x96\x04\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -4310,7 +4405,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12$\n" +
 	"\x0euses_data_lane\x18\a \x01(\bR\fusesDataLane\x12*\n" +
 	"\x11request_wall_time\x18\b \x01(\x10R\x0frequestWallTime\x12\x1b\n" +
-	"\twall_time\x18\t \x01(\x10R\bwallTime\x12\x14\n" +
+	"\twall_time\x18\t \x01(\x10R\bwallTime\x12\x1e\n" +
+	"\n" +
+	"is_relayed\x18\xfc\x02 \x01(\bR\tisRelayed\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\x12/\n" +
@@ -4403,7 +4500,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                         // 0: plimsoll.wire.Role
 	(ReadOnlyCause)(0),                // 1: plimsoll.wire.ReadOnlyCause
@@ -4438,24 +4535,25 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*StateOutdated)(nil),             // 30: plimsoll.wire.StateOutdated
 	(*ConnectionLost)(nil),            // 31: plimsoll.wire.ConnectionLost
 	(*EpochRequest)(nil),              // 32: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),             // 33: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),               // 34: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),              // 35: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),       // 36: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.AutoFailover)(nil),   // 37: plimsoll.v1.AutoFailover
-	(*plimsollv1.WitnessAddress)(nil), // 38: plimsoll.v1.WitnessAddress
-	(*plimsollv1.Procedure)(nil),      // 39: plimsoll.v1.Procedure
-	(*Arbitration)(nil),               // 40: plimsoll.wire.Arbitration
-	(*ShardProof)(nil),                // 41: plimsoll.wire.ShardProof
-	(*ArbiterVote)(nil),               // 42: plimsoll.wire.ArbiterVote
-	(HistoryCheck)(0),                 // 43: plimsoll.wire.HistoryCheck
-	(*RestoreReport)(nil),             // 44: plimsoll.wire.RestoreReport
+	(*EpochRelayRequest)(nil),         // 33: plimsoll.wire.EpochRelayRequest
+	(*EpochResponse)(nil),             // 34: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 35: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 36: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 37: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.AutoFailover)(nil),   // 38: plimsoll.v1.AutoFailover
+	(*plimsollv1.WitnessAddress)(nil), // 39: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 40: plimsoll.v1.Procedure
+	(*Arbitration)(nil),               // 41: plimsoll.wire.Arbitration
+	(*ShardProof)(nil),                // 42: plimsoll.wire.ShardProof
+	(*ArbiterVote)(nil),               // 43: plimsoll.wire.ArbiterVote
+	(HistoryCheck)(0),                 // 44: plimsoll.wire.HistoryCheck
+	(*RestoreReport)(nil),             // 45: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
 	4,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	8,  // 2: plimsoll.wire.Timeline.continuations:type_name -> plimsoll.wire.Continuation
-	37, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
+	38, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
 	7,  // 4: plimsoll.wire.Timeline.inherited_timelines:type_name -> plimsoll.wire.Timeline
 	6,  // 5: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
 	7,  // 6: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
@@ -4465,24 +4563,24 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	2,  // 10: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
 	20, // 11: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
 	1,  // 12: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
-	38, // 13: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	39, // 13: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
 	21, // 14: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
 	22, // 15: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
 	7,  // 16: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	39, // 17: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	39, // 18: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	39, // 19: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	40, // 17: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	40, // 18: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	40, // 19: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
 	23, // 20: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
 	18, // 21: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
 	16, // 22: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
 	19, // 23: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
 	15, // 24: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	40, // 25: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
+	41, // 25: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
 	13, // 26: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
 	14, // 27: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
 	12, // 28: plimsoll.wire.SiteState.formations:type_name -> plimsoll.wire.Formation
-	41, // 29: plimsoll.wire.OutageLog.start_proof:type_name -> plimsoll.wire.ShardProof
-	36, // 30: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	42, // 29: plimsoll.wire.OutageLog.start_proof:type_name -> plimsoll.wire.ShardProof
+	37, // 30: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
 	5,  // 31: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
 	0,  // 32: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
 	7,  // 33: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
@@ -4493,16 +4591,16 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	17, // 38: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
 	19, // 39: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
 	15, // 40: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	42, // 41: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	43, // 41: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
 	13, // 42: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
 	10, // 43: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
 	10, // 44: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
 	26, // 45: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
 	25, // 46: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
 	3,  // 47: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	43, // 48: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	44, // 49: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	34, // 50: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	44, // 48: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	45, // 49: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	35, // 50: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
 	51, // [51:51] is the sub-list for method output_type
 	51, // [51:51] is the sub-list for method input_type
 	51, // [51:51] is the sub-list for extension type_name
@@ -4519,15 +4617,15 @@ func file_internal_base_wire_site_proto_init() {
 	file_internal_base_wire_history_proto_init()
 	file_internal_base_wire_site_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[18].OneofWrappers = []any{}
-	file_internal_base_wire_site_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

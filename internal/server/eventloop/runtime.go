@@ -179,6 +179,12 @@ func (r *Runtime) fail(err error) {
 // Now returns the current time on the clock of Loop.Now. Any goroutine may call it.
 func (r *Runtime) Now() time.Duration { return time.Since(r.startTime) }
 
+// ReadClocks is an actor.ClockReader.
+func (r *Runtime) ReadClocks() (time.Duration, time.Time) {
+	wallTime := time.Now()
+	return wallTime.Sub(r.startTime), wallTime
+}
+
 // RunInParallel runs the actors' constructors before Start, and returns their
 // errors, or the cause if one of them called Fail.
 func (r *Runtime) RunInParallel(constructors []func() error) error {

@@ -42,6 +42,8 @@ type Config struct {
 	WorkerMemoryBytes int64
 	// MinIntervalScale is that of shard.Config.
 	MinIntervalScale int
+	// MinRelayedNodeCount, unless it is zero, replaces epochrelay.MinRelayedNodeCount.
+	MinRelayedNodeCount int
 	// RowCacheBytes, unless it is zero, bounds the part of it that caches rows.
 	RowCacheBytes int64
 	// GetWorkerMemoryLimit, which may be nil, returns what the rest of the process leaves to all workers.
@@ -67,9 +69,10 @@ type Config struct {
 
 // Host provides what a node needs from the outside world.
 type Host struct {
-	GetEnv func(id actor.ID) actor.Env
-	Log    wal.Log
-	Engine storage.Engine
+	GetEnv     func(id actor.ID) actor.Env
+	ReadClocks actor.ClockReader
+	Log        wal.Log
+	Engine     storage.Engine
 	// Forwarder must see the messages that the environments of GetEnv exchange with other nodes.
 	Forwarder control.Forwarder
 	// Encoder and DeliverRelay are those of shard.Config.
@@ -95,6 +98,7 @@ type Node struct {
 	Terms shard.TermTable
 
 	appender *multiraft.Appender
+	epochs   epochServer
 	// collector shares the loop of Gateway.
 	collector *reconcile.Collector
 	admission admissionReporter
@@ -135,6 +139,7 @@ func New(config Config, host Host) (*Node, error) {
 	if err := run(constructors); err != nil {
 		return nil, err
 	}
+	n.createEpochServer(config, host)
 	return n, nil
 }
 
@@ -145,6 +150,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay, ConfiguredNodes: config.ConfiguredNodes,
 		AutoFailoverDelay: config.AutoFailoverDelay, AllowsFewerReplicas: config.AllowsFewerReplicas,
 		OutageLogBytes: config.OutageLogBytes, ListHeldSnapshots: n.ShardStats.Snapshots.List, StartGate: n.StartGate, Forwarder: host.Forwarder,
+		ReadClocks: host.ReadClocks,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)
@@ -194,7 +200,7 @@ func (n *Node) RecountPendingEntries() { n.collector.RequestRecount() }
 // ListActors returns the actors, indexed by actor.ID.
 func (n *Node) ListActors() []actor.Actor {
 	actors := []actor.Actor{
-		actor.Gateway: &gatedReceiver{actor.Group{n.collector, n.Gateway, n.Feeds}, n.StartGate},
+		actor.Gateway: &gatedReceiver{actor.Group{n.collector, n.Gateway, n.Feeds, n.epochs.relay}, n.StartGate},
 		actor.Agent:   actor.Group{n.StartGate, &heldActor{gatedReceiver{n.Agent, n.StartGate}, n.Agent.ExpireCalls}},
 	}
 	for _, worker := range n.Workers {

@@ -32,7 +32,7 @@ func TestNodeLeadsItsShardsWithAnyWorkerCount(t *testing.T) {
 		env := actortest.NewEnv(uint64(workerCount))
 		n, err := New(
 			Config{Self: self, InitialState: state, LagLimit: timing.DefaultLagLimit, Assignment: actor.Assignment{WorkerCount: workerCount}, WorkerMemoryBytes: 64 << 20},
-			Host{Forwarder: forwarding.New(self), GetEnv: func(actor.ID) actor.Env { return env }, Log: log, Engine: engine})
+			Host{Forwarder: forwarding.New(self), GetEnv: func(actor.ID) actor.Env { return env }, ReadClocks: env.ReadClocks, Log: log, Engine: engine})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -28,6 +28,7 @@ func (n *Node) createStartGate(config Config, host Host) (err error) {
 func (n *Node) InterceptMessages(from kv.NodeID, messages []wire.Message) {
 	if n.StartGate.MayContact(from) {
 		n.appender.HandleMessages(from, messages)
+		n.epochs.handleMessages(from, messages)
 	}
 }
 

@@ -64,6 +64,8 @@ type Config struct {
 	// StartGate, which may be nil, keeps all events from the agent until the node may run.
 	StartGate *observer.Gate
 	Forwarder Forwarder
+	// ReadClocks serves the result of GetEpochResponder.
+	ReadClocks actor.ClockReader
 }
 
 // Forwarder is the part of the node's network that carries messages around failed links.
@@ -94,6 +96,7 @@ type Agent struct {
 	reporter      reporter
 	witness       witnessProber
 	positions     positionForwarder
+	responder     *sequencer.Responder
 	epochRequests sequencer.RequestQueue
 	calls         callQueue
 	isStarted     bool
@@ -116,7 +119,8 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 		return nil, err
 	}
 	node := &nodeView{env: env, config: config, settings: newNodeSettings(config, env.Random()|1), state: config.InitialState}
-	a := &Agent{nodeView: node, log: log, host: multiraft.NewHost(env, log, config.Self)}
+	a := &Agent{nodeView: node, log: log, responder: sequencer.NewResponder(config.ReadClocks)}
+	a.host = multiraft.NewHost(env, a.responder.WatchLog(log), config.Self)
 	a.lifecycle, a.calls = lifecycle{nodeView: node, log: log, host: a.host, observer: a}, callQueue{nodeView: node}
 	if known != nil {
 		a.state, a.hasState = known.State, true
@@ -279,6 +283,7 @@ func (a *Agent) Flush() {
 	if a.leader != nil {
 		a.leader.flush()
 		a.host.Flush()
+		a.publishEpochView()
 	}
 }
 
@@ -332,6 +337,10 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 }
 
 func (a *Agent) completeRecord(record *wire.ControlRecord) {
+	if record.State != nil || record.MinStateVersion != 0 {
+		// The leader is about to raise the sequencer's floor for the new state, and to act on it.
+		a.responder.Withdraw()
+	}
 	if a.leader != nil {
 		a.leader.completeProposal(record)
 	}
@@ -339,6 +348,7 @@ func (a *Agent) completeRecord(record *wire.ControlRecord) {
 
 func (a *Agent) setLeading(leading bool) {
 	a.leader = nil
+	a.responder.Withdraw()
 	if g := a.lifecycle.group; leading {
 		a.env.Logger().Info("leading the control group", "term", g.replica.Term())
 		a.leader = newLeader(a.nodeView, g)

@@ -99,7 +99,7 @@ func (s *testSite) restart(n *testNode) {
 	var err error
 	if n.agent, err = NewAgent(n.env, n.log, Config{
 		Self: n.id, InitialState: s.initial, ConfiguredNodes: s.configuredNodes, LagLimit: 10 * time.Second,
-		BinaryVersion: version.Deployment(s.initial.DeploymentVersion), Forwarder: forwarding.New(n.id),
+		BinaryVersion: version.Deployment(s.initial.DeploymentVersion), Forwarder: forwarding.New(n.id), ReadClocks: n.env.ReadClocks,
 	}); err != nil {
 		s.t.Fatal(err)
 	}

@@ -68,9 +68,7 @@ func (d *Detector) HasRestartedSince(node kv.NodeID, receivedAt time.Duration) b
 }
 
 // CanLead reports whether node is neither dead nor draining.
-func (d *Detector) CanLead(node kv.NodeID) bool {
-	return !d.IsDead(node) && !slices.Contains(d.liveness.DrainingPeers, uint32(node))
-}
+func (d *Detector) CanLead(node kv.NodeID) bool { return d.liveness.CanLead(node) }
 
 // HasFailed reports whether node is a peer that has been dead or draining for timing.NodeFailureTimeout.
 func (d *Detector) HasFailed(node kv.NodeID) bool {

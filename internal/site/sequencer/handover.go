@@ -16,10 +16,10 @@ type Handover struct {
 // SetHandover takes the node's last Handover, or the zero value.
 func (s *Sequencer) SetHandover(handover Handover) { s.handover = handover }
 
-// getHandoverAgeMs returns wire.EpochResponse.HandoverAgeMs. A gateway cannot count from its own
+// getAgeMs returns wire.EpochResponse.HandoverAgeMs. A gateway cannot count from its own
 // news of the timeline: one that was paused or down would acknowledge commits for another lag limit.
-func (s *Sequencer) getHandoverAgeMs(state *wire.SiteState) *uint64 {
-	if age := s.env.Now() - s.handover.ProposalTime; s.handover.Timeline == state.Mode.Timeline && age < state.GetEnforcedLagLimit(math.MaxInt64) {
+func (h Handover) getAgeMs(state *wire.SiteState, now time.Duration) *uint64 {
+	if age := now - h.ProposalTime; h.Timeline == state.Mode.Timeline && age < state.GetEnforcedLagLimit(math.MaxInt64) {
 		return new(uint64(age.Milliseconds()) + 1)
 	}
 	return nil

@@ -4,6 +4,8 @@
 package sequencer
 
 import (
+	"sync"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -19,7 +21,10 @@ type Sequencer struct {
 	replica *multiraft.Replica
 	propose func(*wire.ControlRecord) bool
 
+	// mutex guards next and limit, which a Responder uses outside the agent's loop.
+	mutex       sync.Mutex
 	next, limit kv.Epoch
+
 	isReserving bool
 	handover    Handover
 	// termRequests are in the order of their rounds.
@@ -32,17 +37,41 @@ func New(env actor.Env, replica *multiraft.Replica, propose func(*wire.ControlRe
 }
 
 // GetNextEpoch returns the lowest epoch that may still be issued.
-func (s *Sequencer) GetNextEpoch() kv.Epoch { return s.next }
+func (s *Sequencer) GetNextEpoch() kv.Epoch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.next
+}
 
 // RaiseFloor skips the epochs up to floor.
-func (s *Sequencer) RaiseFloor(floor kv.Epoch) { s.next = max(s.next, floor+1) }
+func (s *Sequencer) RaiseFloor(floor kv.Epoch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.next = max(s.next, floor+1)
+}
+
+// issueEpochs returns the first of count consecutive epochs, or zero if the range has too few.
+func (s *Sequencer) issueEpochs(count kv.Epoch) kv.Epoch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.next+count-1 > s.limit {
+		return 0
+	}
+	s.next += count
+	return s.next - count
+}
 
 // MaybeReserve extends the range before it runs out.
 func (s *Sequencer) MaybeReserve() {
-	if !s.isReserving && s.limit < s.next+RangeSize/2 {
-		s.isReserving = s.propose(&wire.ControlRecord{EpochCeiling: uint64(s.next + RangeSize)})
+	// Only this goroutine writes limit.
+	if next := s.GetNextEpoch(); !s.isReserving && s.limit < next+RangeSize/2 {
+		s.isReserving = s.propose(&wire.ControlRecord{EpochCeiling: uint64(next + RangeSize)})
 	}
 }
 
 // CompleteReservation is called when the record of MaybeReserve has been applied.
-func (s *Sequencer) CompleteReservation(ceiling kv.Epoch) { s.limit, s.isReserving = ceiling, false }
+func (s *Sequencer) CompleteReservation(ceiling kv.Epoch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.limit, s.isReserving = ceiling, false
+}

@@ -46,9 +46,12 @@ func (s *Sequencer) QueueTermRequest(state *wire.SiteState, from kv.NodeID, requ
 
 // GrantTerms answers the queued requests whose round of leadership confirmation has ended.
 func (s *Sequencer) GrantTerms() {
-	for len(s.termRequests) > 0 && s.termRequests[0].round <= s.replica.ConfirmedRound() && s.next+epochsPerGrant <= s.limit {
-		request := s.termRequests[0]
-		s.env.Send(request.from, &wire.QuorumRecoveryTerm{Shard: request.Shard, Nonce: request.Nonce, Term: convertEpochToTerm(s.next)})
-		s.termRequests, s.next = s.termRequests[1:], s.next+epochsPerGrant
+	for len(s.termRequests) > 0 && s.termRequests[0].round <= s.replica.ConfirmedRound() {
+		request, epoch := s.termRequests[0], s.issueEpochs(epochsPerGrant)
+		if epoch == 0 {
+			return
+		}
+		s.env.Send(request.from, &wire.QuorumRecoveryTerm{Shard: request.Shard, Nonce: request.Nonce, Term: convertEpochToTerm(epoch)})
+		s.termRequests = s.termRequests[1:]
 	}
 }

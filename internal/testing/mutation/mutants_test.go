@@ -587,7 +587,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "T7 the sequencer ignores the epochs of the shards", test: "TestRolledBackSequencerSkipsTimestampsOfShards",
-		original:    `s.RaiseFloor(request.used.Epoch)`,
+		original:    `view.sequencer.RaiseFloor(kv.Epoch(request.UsedEpoch))`,
 		replacement: ``,
 	},
 	{

@@ -261,7 +261,9 @@ func (s *simulation) compareReplicas(c *client) (finalState, error) {
 	var digests []gateway.ReplicaDigest
 	for _, site := range s.scenario.deployment.Sites {
 		i := drawElement(s, s.listMembers(site.Name)...).instance
-		collected := awaitResult(c.process, 3*time.Second, func(complete func([]gateway.ReplicaDigest)) {
+		// A worker computes its digests one at a time.
+		timeout := max(3*time.Second, time.Duration(s.scenario.deployment.ShardCount)*50*time.Millisecond)
+		collected := awaitResult(c.process, timeout, func(complete func([]gateway.ReplicaDigest)) {
 			i.loops[actor.Gateway].Post(func() { i.node.Gateway.CollectDigests(context.Background(), kv.Timestamp(point.Timestamp), complete) })
 		})
 		if len(collected) == 0 || slices.ContainsFunc(collected, func(digest gateway.ReplicaDigest) bool { return digest.Failure != "" }) {

@@ -100,10 +100,11 @@ func (m *machine) start() {
 		AutoFailoverDelay: i.settings.autoFailoverDelay, AllowsFewerReplicas: i.settings.allowsFewerReplicas,
 		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion, ConfiguredNodes: m.listConfiguredNodes(),
 		Assignment: m.assignment, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
-		OutageLogBytes: s.getOutageLogBytes(), MinIntervalScale: s.options.minIntervalScale,
+		OutageLogBytes: s.getOutageLogBytes(), MinIntervalScale: s.options.minIntervalScale, MinRelayedNodeCount: s.options.minRelayedNodeCount,
 	}, node.Host{
 		GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Forwarder: i.forwarder,
-		Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults, DeliverRelay: s.deliverRelay,
+		ReadClocks: func() (time.Duration, time.Time) { return i.loops[actor.Agent].Now(), i.loops[actor.Agent].WallTime() },
+		Log:        m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults, DeliverRelay: s.deliverRelay,
 	})
 	if err != nil {
 		s.fail("node failure", "node %d cannot start: %v", m.settings.ID, err)

@@ -66,10 +66,14 @@ type siteVersion struct {
 	version uint64
 }
 
+const relayedEpochCountName, mergedFetchCountName = "relayed epoch", "fetch merged by a relay"
+
 type issuedEpoch struct {
-	node  kv.NodeID
-	epoch kv.Epoch
-	clock time.Duration
+	// node has issued the epoch to holder.
+	node, holder kv.NodeID
+	isRelayed    bool
+	epoch        kv.Epoch
+	clock        time.Duration
 }
 
 func newMonitor() monitor {
@@ -127,7 +131,11 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 	case *wire.Heartbeat:
 		s.observeHeartbeatContact(from, message)
 	case *wire.EpochResponse:
-		s.observeEpoch(message)
+		if message.IsRelayed {
+			s.observeRelayedEpoch(from, message)
+		} else {
+			s.observeEpoch(to, message)
+		}
 	case *wire.SiteProgress:
 		state := s.monitor.nodeStates[from.settings.ID]
 		if t := s.monitor.timelines[message.Timeline]; t != nil && state.GetMode().GetRole().IsStandby() {
@@ -214,7 +222,7 @@ func (s *simulation) addTimeline(state *wire.SiteState) {
 }
 
 // observeEpoch also sees the epochs of deposed leaders, which may be out of order but never repeat.
-func (s *simulation) observeEpoch(response *wire.EpochResponse) {
+func (s *simulation) observeEpoch(to *machine, response *wire.EpochResponse) {
 	t, epoch := s.monitor.timelines[response.Timeline], kv.Epoch(response.Epoch)
 	if epoch == 0 {
 		return
@@ -234,7 +242,26 @@ func (s *simulation) observeEpoch(response *wire.EpochResponse) {
 	if len(repeated) > 0 && !isFromOtherGroup {
 		s.fail("repeated epoch", "epoch %d of timeline %x was issued twice", epoch, t.getID())
 	}
-	*epochs = slices.Insert(*epochs, count, issuedEpoch{node, epoch, s.getClock()})
+	*epochs = slices.Insert(*epochs, count, issuedEpoch{node, to.settings.ID, false, epoch, s.getClock()})
+}
+
+// observeRelayedEpoch allows each epoch that relay has received once. The response to a relay shows only the first of its epochs.
+func (s *simulation) observeRelayedEpoch(relay *machine, response *wire.EpochResponse) {
+	t, epoch := s.monitor.timelines[response.Timeline], kv.Epoch(response.Epoch)
+	if epoch == 0 {
+		return
+	}
+	s.counts[relayedEpochCountName]++
+	count := countEpochsUpTo(t.epochs, epoch)
+	switch last := &t.epochs[count-1]; {
+	case last.holder != relay.settings.ID || last.epoch == epoch && last.isRelayed:
+		s.fail("repeated epoch", "node %d relays epoch %d of timeline %x, which is not its own", relay.settings.ID, epoch, t.getID())
+	case last.epoch == epoch:
+		last.isRelayed = true
+	default:
+		s.counts[mergedFetchCountName]++
+		t.epochs = slices.Insert(t.epochs, count, issuedEpoch{last.node, last.holder, true, epoch, last.clock})
+	}
 }
 
 func (s *simulation) observeInDoubt(key requestKey) {

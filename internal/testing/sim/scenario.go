@@ -49,6 +49,7 @@ func (s *simulation) createDeployment() {
 		primaryShape.nodeCount, deployment.ShardCount = loadmeter.MinSheddingNodeCount+s.random.IntN(3), drawElement(s, 4, 8, 12)
 	}
 	deployment.ShardCount = cmp.Or(s.options.shardCount, deployment.ShardCount)
+	primaryShape.nodeCount = cmp.Or(s.options.primaryNodeCount, primaryShape.nodeCount)
 	addSite(deployment, east, config.Primary, primaryShape)
 	standbyShapes := s.options.standbyShapes
 	if standbyShapes == nil {

@@ -36,6 +36,10 @@ type Options struct {
 	shardCount int
 	// minIntervalScale makes the workers act as they do with many shards.
 	minIntervalScale int
+	// minRelayedNodeCount makes small sites fetch their epochs through relays.
+	minRelayedNodeCount int
+	// primaryNodeCount, unless zero, replaces the drawn one.
+	primaryNodeCount int
 	// rereplicationDelay is that of every node. Zero turns automatic moves off.
 	rereplicationDelay time.Duration
 	// outageLogBytes, unless nil, replaces defaultOutageLogBytes as the budget of every node.

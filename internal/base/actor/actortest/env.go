@@ -134,3 +134,6 @@ func Take[Message wire.Message](env *Env) []Envelope[Message] {
 	})
 	return taken
 }
+
+// ReadClocks is an actor.ClockReader.
+func (e *Env) ReadClocks() (time.Duration, time.Time) { return e.Now(), e.WallTime() }

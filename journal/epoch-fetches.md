@@ -1,0 +1,43 @@
+# Epoch fetches: the wait, and large sites
+
+## Problem
+
+At 300,000 commits/s on six machines, a call waited 14 to 21 ms for its epoch, while the stage `confirmation` had 4 to 13. On 80 nodes, a fetch took 32 ms of a
+34 ms commit at only 20,000 commits/s, and the three control nodes were the busiest machines, because every gateway asked all of them.
+
+## Why a fetch took twice a confirmation
+
+| Cause | Share |
+|---|---|
+| The stages measure different things. `epoch` begins when a call arrives. `confirmation` begins when a read has finished, and a bound read's round has run beside its fetch by then. | Unknown. With `freight`, it has few samples, and differs between equal nodes by a factor of 8. |
+| A fetch was held back until the previous one was 1.5 write intervals old, and then waited for the next write too. | 0.75 intervals, which are a fifth of a round trip |
+| It passed the agent's mailbox and the end of its batch, which on the leader includes the pass over all shards. | Grows with the site |
+| It needs the leader, where a confirmation needs the faster of two followers. | Everything, when the leader is on the slowest machine |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Answer on the connection's goroutine | Built. The agent publishes a view after each batch. A vote can leave from the log's goroutine before that, so the write of a term withdraws the view. |
+| Two fetches per write interval while they share the writes of data | Built. They cost no packet. |
+| A leaderless sequencer ("Timestamp as a Service") | Not built. It takes one round trip to *all* servers, or two to a majority. Beside a slow node that is twice a confirmation, and a leader on a fast node needs one. Fences, read leases and continuations also ride on the leader's answer. |
+| The leader broadcasts epochs | Wrong without a clock: a gateway cannot know that an epoch was issued after its call began. |
+| A relay that treats a request as one of its gateway's calls | Not built. It would add two waits in a busy mailbox. |
+| **About √N relays on the connections' goroutines** | Built, from 25 nodes. They add a round trip, which a smaller site's control nodes do not make up for. |
+
+A relay asks for one epoch per request, because a transaction ID has only 32 random bits beside its epoch. It passes on the responses themselves, so the gateway's
+majority check and clock comparison are unchanged. It has no timer: a gateway repeats an unanswered fetch directly after 20 ms, and tries the next node of its group after 100 ms.
+Changing the relay whenever the direct answer came first was rejected on paper, since an overloaded site would then have ended with every node as a relay.
+
+`relay.pml` checks T1 and the uniqueness of epochs across an election. It fails if a request joins a fetch in flight, if gateways share an epoch, if a view outlasts a vote, or without the majority.
+
+## Result
+
+Six local nodes on six shared cores at 20,000 commits/s, with a delay of 1 ms before each delivery. One verified run each, in ms:
+
+| | `epoch`, by node | `quorum` | p50 | p99 |
+|---|---|---|---|---|
+| 36b4e663 | 6.2 to 9.0 | 13.5 to 14.2 | 34 | 119 |
+| The first two options | 5.7 to 7.5 | 11.6 to 12.0 | 27 | 68 |
+
+`quorum` fell as much as `epoch`, so this pair does not separate the change from the machine's noise.
