@@ -21,6 +21,7 @@ At 300,000 commits/s on six machines, a call waited 14 to 21 ms for its epoch, w
 | Answer on the connection's goroutine | Built. The agent publishes a view after each batch. A vote can leave from the log's goroutine before that, so the write of a term withdraws the view. |
 | Two fetches per write interval while they share the writes of data | Built. They cost no packet. |
 | A leaderless sequencer ("Timestamp as a Service") | Not built. It takes one round trip to *all* servers, or two to a majority. Beside a slow node that is twice a confirmation, and a leader on a fast node needs one. Fences, read leases and continuations also ride on the leader's answer. |
+| Move the sequencer to a faster machine | Built. See [slow machines](slow-machines.md). |
 | The leader broadcasts epochs | Wrong without a clock: a gateway cannot know that an epoch was issued after its call began. |
 | A relay that treats a request as one of its gateway's calls | Not built. It would add two waits in a busy mailbox. |
 | **About √N relays on the connections' goroutines** | Built, from 25 nodes. They add a round trip, which a smaller site's control nodes do not make up for. |

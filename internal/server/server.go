@@ -170,6 +170,7 @@ func (s *server) start(options Options) (err error) {
 	go runPeriodically(s.runtime.Context(), diskUsageInterval, s.announceDiskUsage)
 	go runPeriodically(s.runtime.Context(), stallCheckInterval, s.frontend.responses.closeStalledConnections)
 	go s.limitBackgroundJobs()
+	go s.reportCPUWait()
 	s.transport.StartDelivery()
 	if s.credentials != nil {
 		s.sessions = newSessionTable(s.credentials, s.budgets.requestBytes)

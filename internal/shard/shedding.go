@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// sheddingPercent is the load from which a node hands leaderships to less loaded
-	// followers. Clients follow the leaders, so the gateway's work moves too. See journal/hot-shard.md.
-	sheddingPercent = 80
 	// requestCountDecayDivisor makes a leader's requestCount cover about that many loads.
 	requestCountDecayDivisor = 8
 	// A worker counts as saturated from the time that its deltas have been almost full for
@@ -36,7 +33,7 @@ func (w *Worker) receiveLoad(load *wire.Load) {
 	}
 	w.host.SetLoad(multiraft.NodeLoad{SustainedPercent: percent, PeakPercent: peakPercent, QueueDelayUs: load.QueueDelayUs})
 	switch {
-	case mayShed && percent >= sheddingPercent:
+	case mayShed && percent >= loadmeter.SheddingPercent:
 		w.shedLeadership(multiraft.ShedForOverload, percent, isBusiest)
 	case load.MayBalance:
 		w.shedLeadership(multiraft.ShedForBalance, percent, isBusiest)

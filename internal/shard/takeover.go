@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -27,15 +28,21 @@ type takeoverPacer struct {
 	replica      *replica
 	isIndexing   bool
 	nextTakeover time.Duration
+	// slowUntil is when the node last drained for lack of CPU, or zero.
+	slowUntil  time.Duration
+	hasSlowCPU bool
 }
 
 // paceTakeovers decides which replicas accept an offered leadership.
 func (p *takeoverPacer) paceTakeovers(replicas []*replica, now time.Duration) {
+	if p.hasSlowCPU {
+		p.slowUntil = now
+	}
 	if r := p.replica; r != nil && !r.isAwaitingTakeover() {
 		p.replica, p.nextTakeover = nil, now+timing.TakeoverInterval
 	}
 	if p.replica == nil && now >= p.nextTakeover {
-		if index := slices.IndexFunc(replicas, (*replica).isAwaitingTakeover); index >= 0 {
+		if index := slices.IndexFunc(replicas, func(r *replica) bool { return r.isAwaitingTakeover() && !p.isTooEarly(r, now) }); index >= 0 {
 			p.replica = replicas[index]
 		}
 	}
@@ -43,8 +50,17 @@ func (p *takeoverPacer) paceTakeovers(replicas []*replica, now time.Duration) {
 		p.maybeBuildIndex(p.replica)
 	}
 	for _, r := range replicas {
-		r.raft.SetDeclinesLeadership(r.needsPreparation() && (r != p.replica || !r.store.IsIndexed()) || r.wouldBlockOutageLog())
+		r.raft.SetDeclinesLeadership(r.needsPreparation() && (r != p.replica || !r.store.IsIndexed()) || r.wouldBlockOutageLog() || p.isTooEarly(r, now))
 	}
+}
+
+// isTooEarly spreads the shards evenly over timing.SlowNodeReturnTime. A machine that cannot bear them is found out before it has them all.
+func (p *takeoverPacer) isTooEarly(r *replica, now time.Duration) bool {
+	if p.slowUntil == 0 || now-p.slowUntil >= timing.SlowNodeReturnTime {
+		return false
+	}
+	_, fraction := math.Modf(float64(r.shard) * math.Phi)
+	return (now - p.slowUntil).Seconds() < fraction*timing.SlowNodeReturnTime.Seconds()
 }
 
 func (r *replica) needsPreparation() bool { return r.store.DeltaBytes() > maxUnpreparedDeltaBytes }

@@ -219,7 +219,7 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 	w.reporter.announceLeaders(w.replicas.running, returned)
 	w.host.SetLiveness(liveness)
 	w.maintenance.expedite()
-	w.pins.isWithdrawn = liveness.Withdrawn
+	w.pins.isWithdrawn, w.takeovers.hasSlowCPU = liveness.Withdrawn, liveness.HasSlowCpu
 	w.site.hasUncheckedRestore = liveness.HasUncheckedRestore
 	for _, r := range w.replicas.running {
 		if r.primary != nil {

@@ -42,6 +42,8 @@ var (
 		"has a slow disk on node %s, which hands over its leaderships", newRepairStep("inspect the disk"))
 	checkSlowNetworks = newNodeCheck((*pb.NodeStatus).GetSlowNetwork,
 		"has slow round trips to node %s, which hands over its leaderships", newRepairStep("inspect that machine's network and CPU"))
+	checkSlowCPUs = newNodeCheck((*pb.NodeStatus).GetSlowCpu,
+		"lacks CPU on node %s, which hands over its leaderships", newRepairStep("inspect that machine's other processes and steal time"))
 	checkNodeLinks = newNodeCheck((*pb.NodeStatus).GetLostOtherSite,
 		"has no contact with all or part of the other site on node %s, which hands over its leaderships", newRepairStep("inspect that machine's routes and firewall"))
 	checkForwardedLinks = newNodeCheck(func(node *pb.NodeStatus) bool { return len(node.GetForwardedPeers()) > 0 },
@@ -65,6 +67,9 @@ func DescribeNode(site *pb.SiteStatus, node *pb.NodeStatus) []string {
 		return []string{"down"}
 	}
 	words, admission := []string{"up"}, node.GetAdmission()
+	if node.GetSlowCpu() {
+		words = append(words, "slow CPU")
+	}
 	if node.GetSlowDisk() {
 		words = append(words, "slow disk")
 	}

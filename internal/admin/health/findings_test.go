@@ -18,6 +18,7 @@ func TestRefusalsOfAnyNodeAreFindings(t *testing.T) {
 	expectFinding(t, Kind{"overload", Warning}, "node 3", setAdmission(&pb.AdmissionStatus{Overloaded: true}))
 	expectFinding(t, Kind{"standby_backlog", Warning}, "node 3", setAdmission(&pb.AdmissionStatus{SlowedForStandby: true}))
 	expectFinding(t, Kind{"slow_disk", Warning}, "node 2", func(s *pb.SiteStatus) { s.Nodes[1].SlowDisk = true })
+	expectFinding(t, Kind{"slow_cpu", Warning}, "node 2", func(s *pb.SiteStatus) { s.Nodes[1].SlowCpu = true })
 	expectFinding(t, Kind{"slow_network", Warning}, "node 2", func(s *pb.SiteStatus) { s.Nodes[1].SlowNetwork = true })
 }
 

@@ -55,6 +55,7 @@ var siteRules = []siteRule{
 	{Kind{"pending_lost_transactions", Warning}, checkPendingEntries},
 	{Kind{"slow_disk", Warning}, checkSlowDisks},
 	{Kind{"slow_network", Warning}, checkSlowNetworks},
+	{Kind{"slow_cpu", Warning}, checkSlowCPUs},
 	{Kind{"node_link_silent", Warning}, checkNodeLinks},
 	{Kind{"node_link_forwarded", Warning}, checkForwardedLinks},
 	{Kind{"high_lag", Warning}, checkHighLag},

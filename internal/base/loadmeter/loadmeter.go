@@ -16,6 +16,10 @@ import (
 // leaderships would overload the few others, so its load counts as zero.
 const MinSheddingNodeCount = 5
 
+// SheddingPercent is the load from which a node hands leaderships to less loaded
+// followers. Clients follow the leaders, so the gateway's work moves too.
+const SheddingPercent = 80
+
 const (
 	sampleInterval = 100 * time.Millisecond
 	// The load is averaged over about averagedSampleCount intervals, so that one slow batch moves no leader.
@@ -26,6 +30,10 @@ const (
 	balancingSampleCount, samplesPerBalancingSlot = 50, 8
 	// Below minBalancedShare, a node's workers are too idle for fewer leaderships to shorten their queues.
 	minBalancedShare = 0.15
+	// The load of a node with fewer than minSheddingRequestRate requests per second is not caused by its leaderships.
+	minSheddingRequestRate = 500
+	// From minBalancingRequestRate on, requests wait for each other in the mailboxes.
+	minBalancingRequestRate = 6500
 	// An actor whose busy share is within bottleneckMargin of the highest counts as a bottleneck.
 	bottleneckMargin = 0.1
 )
@@ -33,8 +41,8 @@ const (
 // Node is the state of the measured node at one time.
 type Node struct {
 	SiteNodeCount int
-	// HasManyRequests permits shedding. The load of a node with few requests is not caused by its leaderships.
-	HasManyRequests bool
+	// RequestCount is the total of the clients' requests.
+	RequestCount uint64
 	// QueueTime is the total time for which EventCount events have waited in the mailboxes.
 	QueueTime  time.Duration
 	EventCount uint64
@@ -49,6 +57,11 @@ type Meter struct {
 	// shares are averages over averagedSampleCount samples, and longShares over balancingSampleCount.
 	shares, longShares []float64
 	queueDelay         delayAverage
+	// requestRate is per second, averaged like shares, as of requestCount requests.
+	requestRate  float64
+	requestCount uint64
+	// mayShed lasts until an overload has ended, because the overload itself lowers the rate.
+	mayShed bool
 	// sampleCount selects the worker that may shed a leadership.
 	sampleCount int
 }
@@ -82,6 +95,8 @@ func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker acto
 	if node.SiteNodeCount < MinSheddingNodeCount {
 		highest = 0
 	}
+	m.requestRate += (float64(node.RequestCount-m.requestCount)/elapsed.Seconds() - m.requestRate) / averagedSampleCount
+	m.requestCount, m.mayShed = node.RequestCount, m.requestRate >= minSheddingRequestRate || m.mayShed && 100*highest >= SheddingPercent
 	workerShares := m.shares[actor.FirstWorker:]
 	queueDelayUs, balancingWorker := m.planBalancing(node)
 	for index, share := range workerShares {
@@ -92,14 +107,14 @@ func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker acto
 			QueueDelayUs:    queueDelayUs,
 			MayBalance:      index == balancingWorker,
 			IsBusiestWorker: share == highest,
-			MayShed:         index*samplesPerSlot == m.sampleCount%(samplesPerSlot*len(workerShares)) && node.HasManyRequests && isBottleneck,
+			MayShed:         index*samplesPerSlot == m.sampleCount%(samplesPerSlot*len(workerShares)) && m.mayShed && isBottleneck,
 		})
 	}
 }
 
 // planBalancing returns wire.Load.QueueDelayUs, and the index of the worker that may balance now, or -1.
 func (m *Meter) planBalancing(node Node) (queueDelayUs uint32, worker int) {
-	if queueDelayUs = m.queueDelay.addSample(node.QueueTime, node.EventCount); node.SiteNodeCount < MinSheddingNodeCount || !node.HasManyRequests {
+	if queueDelayUs = m.queueDelay.addSample(node.QueueTime, node.EventCount); node.SiteNodeCount < MinSheddingNodeCount || m.requestRate < minBalancingRequestRate {
 		return 0, -1
 	}
 	workerShares, meanShare := m.longShares[actor.FirstWorker:], 0.0

@@ -11,8 +11,9 @@ import (
 )
 
 // sampleSaturatedNode returns each worker's loads during 5 s in which busyActor
-// runs batches of batchDuration back to back, and the others run none.
+// runs batches of batchDuration back to back, and the others run none. node.RequestCount arrive per tick of the first 3 s.
 func sampleSaturatedNode(node Node, busyActor actor.ID, batchDuration time.Duration) (loads [2][]*wire.Load) {
+	requestsPerTick := node.RequestCount
 	meter := New(int(actor.FirstWorker) + len(loads))
 	timer := meter.GetTimer(busyActor)
 	timer.StartBatch(0)
@@ -21,6 +22,7 @@ func sampleSaturatedNode(node Node, busyActor actor.ID, batchDuration time.Durat
 			timer.FinishBatch(now)
 			timer.StartBatch(now)
 		}
+		node.RequestCount = requestsPerTick * uint64(min(now, 3*time.Second)/timing.TickInterval)
 		meter.MaybePublish(now, node, func(worker actor.ID, load *wire.Load) {
 			loads[worker-actor.FirstWorker] = append(loads[worker-actor.FirstWorker], load)
 		})
@@ -40,7 +42,7 @@ func TestSaturatedWorkerHasHighLoadWhateverItsBatchDuration(t *testing.T) {
 }
 
 func TestWorkersShedRoundRobin(t *testing.T) {
-	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.Gateway, timing.TickInterval)
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, RequestCount: 1000}, actor.Gateway, timing.TickInterval)
 	for index := range loads[0] {
 		actual, expected := [2]bool{loads[0][index].MayShed, loads[1][index].MayShed}, [2]bool{index%4 == 3, index%4 == 1}
 		if actual != expected {
@@ -50,7 +52,7 @@ func TestWorkersShedRoundRobin(t *testing.T) {
 }
 
 func TestIdleWorkerDoesNotShedForBusyOne(t *testing.T) {
-	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.FirstWorker, timing.TickInterval)
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, RequestCount: 1000}, actor.FirstWorker, timing.TickInterval)
 	for worker, expected := range []bool{true, false} {
 		if actual := slices.ContainsFunc(loads[worker], (*wire.Load).GetMayShed); actual != expected {
 			t.Errorf("worker %d has MayShed %v, expected %v", worker, actual, expected)
@@ -59,15 +61,22 @@ func TestIdleWorkerDoesNotShedForBusyOne(t *testing.T) {
 }
 
 func TestSmallSiteAndNodeWithFewRequestsDoNotShed(t *testing.T) {
-	for _, node := range []Node{{SiteNodeCount: MinSheddingNodeCount - 1, HasManyRequests: true}, {SiteNodeCount: MinSheddingNodeCount}} {
+	for _, node := range []Node{{SiteNodeCount: MinSheddingNodeCount - 1, RequestCount: 1000}, {SiteNodeCount: MinSheddingNodeCount}} {
 		if slices.ContainsFunc(sampleSaturatedNode(node, actor.FirstWorker, timing.TickInterval)[0], func(load *wire.Load) bool { return load.MayShed && load.Percent > 0 }) {
 			t.Errorf("%+v may shed", node)
 		}
 	}
 }
 
+func TestSlowNodeShedsAlthoughItServesFewRequests(t *testing.T) {
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, RequestCount: 10}, actor.FirstWorker, timing.TickInterval)[0]
+	if !slices.ContainsFunc(loads[len(loads)-4:], (*wire.Load).GetMayShed) {
+		t.Error("a saturated node whose rate has fallen from 1,000 requests/s to none has stopped shedding")
+	}
+}
+
 func TestOnlyWorkerAboveMeanBalances(t *testing.T) {
-	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.FirstWorker, timing.TickInterval)
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, RequestCount: 1000}, actor.FirstWorker, timing.TickInterval)
 	for worker, expected := range []bool{true, false} {
 		if actual := slices.ContainsFunc(loads[worker], (*wire.Load).GetMayBalance); actual != expected {
 			t.Errorf("worker %d has MayBalance %v, expected %v", worker, actual, expected)

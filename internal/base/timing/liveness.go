@@ -43,6 +43,12 @@ const (
 	// A disk or network is slow if its latency is at least MinSlowLatency, and several
 	// times that of its peers. It recovers below half of either limit.
 	MinSlowLatency = 20 * time.Millisecond
+	// MinSlowCPUWait is the shortest mean wait for a core for which a node drains.
+	MinSlowCPUWait = 500 * time.Microsecond
+	// MinSlowSequencerWait is the shortest for which it gives up the sequencer.
+	MinSlowSequencerWait = 300 * time.Microsecond
+	// SlowNodeReturnTime is the time over which a node that has lacked CPU takes its leaderships back.
+	SlowNodeReturnTime = 8 * time.Second
 	// SlowVerdictTimeout is how long it must be slow. That exceeds the time by which
 	// the reports of nodes on one shared disk can differ.
 	SlowVerdictTimeout = time.Second

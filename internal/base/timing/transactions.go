@@ -10,8 +10,10 @@ const (
 	MaxRetransmitInterval = 8 * RequestRetransmitTimeout
 	// EpochRetransmitInterval bounds the delay after the election of a control leader.
 	EpochRetransmitInterval = 20 * time.Millisecond
-	// A gateway avoids a relay for EpochRelayRetryDelay once that has not answered for EpochRelayTimeout.
-	EpochRelayTimeout, EpochRelayRetryDelay = 100 * time.Millisecond, 2 * time.Second
+	// EpochRelayTimeout is the silence after which a gateway avoids its relay.
+	EpochRelayTimeout = 100 * time.Millisecond
+	// EpochRelayRetryDelay is for how long it does.
+	EpochRelayRetryDelay = 2 * time.Second
 	// DataLaneRetryDelay is how long epoch fetches avoid the data lane after it has held one up.
 	DataLaneRetryDelay = 250 * time.Millisecond
 	// PrepareTimeout is how long prepares are repeated before queries replace them.

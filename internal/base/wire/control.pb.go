@@ -467,6 +467,14 @@ type Heartbeat struct {
 	RoundTripNs int64 `protobuf:"varint,52,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	// The sender drains because that is much longer than its peers'.
 	SlowNetwork bool `protobuf:"varint,53,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
+	// The sender's recent mean wait for a core. Zero means unknown.
+	CpuWaitNs int64 `protobuf:"varint,380,opt,name=cpu_wait_ns,json=cpuWaitNs,proto3" json:"cpu_wait_ns,omitempty"`
+	// Equal for nodes that compete for the same cores on equal terms.
+	CpuPoolId uint64 `protobuf:"fixed64,381,opt,name=cpu_pool_id,json=cpuPoolId,proto3" json:"cpu_pool_id,omitempty"`
+	// From deployment version 6: the sender drains because its wait is much longer than its peers'.
+	SlowCpu bool `protobuf:"varint,382,opt,name=slow_cpu,json=slowCpu,proto3" json:"slow_cpu,omitempty"`
+	// From deployment version 6: the sender drains only in the control group, because another control node waits much less.
+	AvoidsSequencer bool `protobuf:"varint,383,opt,name=avoids_sequencer,json=avoidsSequencer,proto3" json:"avoids_sequencer,omitempty"`
 	// From the control leader: the receiver's process_id, once every shard has accepted its standby's history since that process started.
 	CheckedProcessId uint64 `protobuf:"fixed64,100,opt,name=checked_process_id,json=checkedProcessId,proto3" json:"checked_process_id,omitempty"`
 	// The sender is still waiting for that.
@@ -723,6 +731,34 @@ func (x *Heartbeat) GetRoundTripNs() int64 {
 func (x *Heartbeat) GetSlowNetwork() bool {
 	if x != nil {
 		return x.SlowNetwork
+	}
+	return false
+}
+
+func (x *Heartbeat) GetCpuWaitNs() int64 {
+	if x != nil {
+		return x.CpuWaitNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetCpuPoolId() uint64 {
+	if x != nil {
+		return x.CpuPoolId
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSlowCpu() bool {
+	if x != nil {
+		return x.SlowCpu
+	}
+	return false
+}
+
+func (x *Heartbeat) GetAvoidsSequencer() bool {
+	if x != nil {
+		return x.AvoidsSequencer
 	}
 	return false
 }
@@ -2390,7 +2426,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\x12)\n" +
 	"\x10proven_timestamp\x18\x14 \x01(\x04R\x0fprovenTimestamp\x125\n" +
 	"\tcut_proof\x18\xe0\x03 \x01(\v2\x17.plimsoll.wire.CutProofR\bcutProof\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xf8\x0f\n" +
+	"\x16ControlSnapshotRequest\"\x82\x11\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x1d\n" +
@@ -2423,7 +2459,11 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\fecho_time_ns\x183 \x01(\x03R\n" +
 	"echoTimeNs\x12\"\n" +
 	"\rround_trip_ns\x184 \x01(\x03R\vroundTripNs\x12!\n" +
-	"\fslow_network\x185 \x01(\bR\vslowNetwork\x12,\n" +
+	"\fslow_network\x185 \x01(\bR\vslowNetwork\x12\x1f\n" +
+	"\vcpu_wait_ns\x18\xfc\x02 \x01(\x03R\tcpuWaitNs\x12\x1f\n" +
+	"\vcpu_pool_id\x18\xfd\x02 \x01(\x06R\tcpuPoolId\x12\x1a\n" +
+	"\bslow_cpu\x18\xfe\x02 \x01(\bR\aslowCpu\x12*\n" +
+	"\x10avoids_sequencer\x18\xff\x02 \x01(\bR\x0favoidsSequencer\x12,\n" +
 	"\x12checked_process_id\x18d \x01(\x06R\x10checkedProcessId\x120\n" +
 	"\x14is_process_unchecked\x18e \x01(\bR\x12isProcessUnchecked\x123\n" +
 	"\x15has_unchecked_restore\x18\x82\x01 \x01(\bR\x13hasUncheckedRestore\x123\n" +

@@ -151,6 +151,10 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.EchoTimeNs = m.EchoTimeNs
 	r.RoundTripNs = m.RoundTripNs
 	r.SlowNetwork = m.SlowNetwork
+	r.CpuWaitNs = m.CpuWaitNs
+	r.CpuPoolId = m.CpuPoolId
+	r.SlowCpu = m.SlowCpu
+	r.AvoidsSequencer = m.AvoidsSequencer
 	r.CheckedProcessId = m.CheckedProcessId
 	r.IsProcessUnchecked = m.IsProcessUnchecked
 	r.HasUncheckedRestore = m.HasUncheckedRestore
@@ -1192,6 +1196,45 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1a
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.AvoidsSequencer {
+		i--
+		if m.AvoidsSequencer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SlowCpu {
+		i--
+		if m.SlowCpu {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.CpuPoolId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CpuPoolId))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.CpuWaitNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuWaitNs))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.SpooledPageCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpooledPageCount))
@@ -3265,6 +3308,18 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.SpooledPageCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpooledPageCount))
+	}
+	if m.CpuWaitNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuWaitNs))
+	}
+	if m.CpuPoolId != 0 {
+		n += 10
+	}
+	if m.SlowCpu {
+		n += 3
+	}
+	if m.AvoidsSequencer {
+		n += 3
 	}
 	if m.HasUncomparedReplicas {
 		n += 3
@@ -5651,6 +5706,75 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuWaitNs", wireType)
+			}
+			m.CpuWaitNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuWaitNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 381:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuPoolId", wireType)
+			}
+			m.CpuPoolId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CpuPoolId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 382:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCpu", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowCpu = bool(v != 0)
+		case 383:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidsSequencer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AvoidsSequencer = bool(v != 0)
 		case 430:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasUncomparedReplicas", wireType)
@@ -11193,6 +11317,75 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuWaitNs", wireType)
+			}
+			m.CpuWaitNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuWaitNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 381:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuPoolId", wireType)
+			}
+			m.CpuPoolId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CpuPoolId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 382:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCpu", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowCpu = bool(v != 0)
+		case 383:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidsSequencer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AvoidsSequencer = bool(v != 0)
 		case 430:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasUncomparedReplicas", wireType)

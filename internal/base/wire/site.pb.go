@@ -2933,7 +2933,9 @@ type Liveness struct {
 	// SiteState.founding_process_ids has this process, so its newly initialized logs replace none.
 	HasOriginalDisk bool `protobuf:"varint,701,opt,name=has_original_disk,json=hasOriginalDisk,proto3" json:"has_original_disk,omitempty"`
 	// The live peers whose heartbeats' round trip is at least timing.HistoryLeaseDuration.
-	LatePeers     []uint32 `protobuf:"varint,702,rep,packed,name=late_peers,json=latePeers,proto3" json:"late_peers,omitempty"`
+	LatePeers []uint32 `protobuf:"varint,702,rep,packed,name=late_peers,json=latePeers,proto3" json:"late_peers,omitempty"`
+	// This node drains because it lacks CPU. Afterwards it takes its leaderships back gradually.
+	HasSlowCpu    bool `protobuf:"varint,380,opt,name=has_slow_cpu,json=hasSlowCpu,proto3" json:"has_slow_cpu,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3043,6 +3045,13 @@ func (x *Liveness) GetLatePeers() []uint32 {
 		return x.LatePeers
 	}
 	return nil
+}
+
+func (x *Liveness) GetHasSlowCpu() bool {
+	if x != nil {
+		return x.HasSlowCpu
+	}
+	return false
 }
 
 // Load tells a worker how busy its node is. The event loop sends it periodically.
@@ -4357,7 +4366,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x12\n" +
-	"\x04node\x18\x03 \x01(\rR\x04node\"\xa5\x03\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\xc8\x03\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
@@ -4370,7 +4379,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fis_unvouched\x18\xbc\x05 \x01(\bR\visUnvouched\x12+\n" +
 	"\x11has_original_disk\x18\xbd\x05 \x01(\bR\x0fhasOriginalDisk\x12\x1e\n" +
 	"\n" +
-	"late_peers\x18\xbe\x05 \x03(\rR\tlatePeers\"\xae\x01\n" +
+	"late_peers\x18\xbe\x05 \x03(\rR\tlatePeers\x12!\n" +
+	"\fhas_slow_cpu\x18\xfc\x02 \x01(\bR\n" +
+	"hasSlowCpu\"\xae\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +

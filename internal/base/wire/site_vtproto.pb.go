@@ -792,6 +792,7 @@ func (m *Liveness) CloneVT() *Liveness {
 	r.DrainsOnlyForDisk = m.DrainsOnlyForDisk
 	r.IsUnvouched = m.IsUnvouched
 	r.HasOriginalDisk = m.HasOriginalDisk
+	r.HasSlowCpu = m.HasSlowCpu
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3838,6 +3839,18 @@ func (m *Liveness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.HasSlowCpu {
+		i--
+		if m.HasSlowCpu {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DrainsOnlyForDisk {
 		i--
 		if m.DrainsOnlyForDisk {
@@ -5904,6 +5917,9 @@ func (m *Liveness) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.DrainsOnlyForDisk {
+		n += 3
+	}
+	if m.HasSlowCpu {
 		n += 3
 	}
 	if m.IsUnvouched {
@@ -13389,6 +13405,26 @@ func (m *Liveness) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DrainsOnlyForDisk = bool(v != 0)
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSlowCpu", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSlowCpu = bool(v != 0)
 		case 700:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsUnvouched", wireType)
@@ -22693,6 +22729,26 @@ func (m *Liveness) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DrainsOnlyForDisk = bool(v != 0)
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSlowCpu", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSlowCpu = bool(v != 0)
 		case 700:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsUnvouched", wireType)

@@ -31,6 +31,7 @@ const (
 
 // Run is a Stage in progress. All its times are offsets from its start.
 type Run struct {
+	seconds secondList
 	session *Session
 	stage   Stage
 	start   time.Time
@@ -179,6 +180,7 @@ func (r *Run) newProgressDescriber() func() string {
 			line += fmt.Sprintf("  (%v)", recent.lastError)
 		}
 		previous = now
+		r.seconds.add(Second{LatencyP99: recent.latency.Percentile(99), MissCount: uint64(recent.missCount)})
 		return line
 	}
 }

@@ -64,7 +64,7 @@ type Scenario struct {
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
 	return slices.Concat(nodeScenarios, diskScenarios, loadScenarios, snapshotScenarios, standbyScenarios, failoverScenarios, randomScenarios, limitScenarios, standbyMachineScenarios,
-		maintenanceScenarios, witnessScenarios, outageLogScenarios, siteLossScenarios)
+		maintenanceScenarios, witnessScenarios, outageLogScenarios, siteLossScenarios, slowMachineScenarios)
 }
 
 // FindScenario returns the scenario called name.

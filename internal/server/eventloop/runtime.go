@@ -142,7 +142,7 @@ func (r *Runtime) sendTicks() {
 }
 
 func (r *Runtime) maybePublishLoad() {
-	node := loadmeter.Node{SiteNodeCount: int(r.siteNodeCount.Load()), HasManyRequests: r.GetFlushIntervals().Batch > 0}
+	node := loadmeter.Node{SiteNodeCount: int(r.siteNodeCount.Load()), RequestCount: r.pacing.requestCount.Load()}
 	for _, stage := range [...]stagetime.Stage{stagetime.GatewayMailbox, stagetime.WorkerMailbox} {
 		total, count := r.Stages[stage].GetTotals()
 		node.QueueTime, node.EventCount = node.QueueTime+total, node.EventCount+count

@@ -25,7 +25,7 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	if a.leader != nil && isNewProcess {
 		a.leader.monitor.renewHistoryChallenge()
 	}
-	changesLiveness := a.detector.IsDead(from) || last.GetDraining() != heartbeat.Draining
+	changesLiveness := a.detector.IsDead(from) || last.GetDraining() != heartbeat.Draining || last.GetAvoidsSequencer() != heartbeat.AvoidsSequencer
 	changesCheck := last.GetIsProcessUnchecked() != heartbeat.IsProcessUnchecked
 	if a.detector.RecordHeartbeat(from, heartbeat) {
 		a.sendHeartbeat(from, a.getCounters())
@@ -85,7 +85,8 @@ func (a *Agent) publishLiveness() {
 	}
 	liveness := a.detector.GetLiveness()
 	a.env.Logger().Info("liveness changed", "dead", liveness.Dead, "draining", liveness.Draining, "draining_peers", liveness.DrainingPeers,
-		"withdrawn", liveness.Withdrawn, "slow_disk", a.detector.HasSlowDisk(), "slow_network", a.detector.HasSlowNetwork())
+		"withdrawn", liveness.Withdrawn, "slow_disk", a.detector.HasSlowDisk(), "slow_network", a.detector.HasSlowNetwork(),
+		"slow_cpu", liveness.HasSlowCpu, "avoids_sequencer", a.detector.AvoidsSequencer(), "cpu_wait", a.detector.GetCPUWait(a.config.Self))
 	a.host.SetLiveness(a.detector.GetControlLiveness())
 	a.env.Send(a.config.Self, liveness)
 	if liveness.Draining != previous.Draining || liveness.Withdrawn != previous.Withdrawn {

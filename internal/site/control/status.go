@@ -134,7 +134,7 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 	var nodes []*pb.NodeStatus
 	for _, node := range n.localNodes {
 		counters, hasSlowDisk := own, n.detector.HasSlowDisk()
-		hasSlowNetwork := n.detector.HasSlowNetwork()
+		hasSlowNetwork, hasSlowCPU := n.detector.HasSlowNetwork(), n.detector.HasSlowCPU()
 		settings, build, uptime := n.settings, n.config.Build, uint64(n.env.Now().Milliseconds())
 		certificates := n.expiringCertificates
 		invalidFiles, forwardedPeers := n.invalidCredentialsFiles, n.detector.ListForwardedPeers()
@@ -148,10 +148,12 @@ func (n *nodeView) listNodeStatuses(own Counters) []*pb.NodeStatus {
 				invalidFiles, forwardedPeers = last.GetInvalidCredentialsFiles(), last.GetForwardedPeers()
 			}
 			hasSlowNetwork = last.GetSlowNetwork() && !n.detector.IsDead(node)
+			hasSlowCPU = last.GetSlowCpu() && !n.detector.IsDead(node)
 			hasSlowDisk = last.GetSlowDisk() && !n.detector.IsDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
 			Id: uint32(node), Alive: !n.detector.IsDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
+			SlowCpu: hasSlowCPU, CpuWaitUs: uint64(n.detector.GetCPUWait(node).Microseconds()),
 			LostOtherSite: n.hasLostOtherSite(node), Leaving: slices.Contains(n.state.MembershipTarget.GetLeaving(), uint32(node)),
 			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates, InvalidCredentialsFiles: invalidFiles,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,

@@ -55,6 +55,7 @@ type Detector struct {
 	clock, lastTick, nextHeartbeat time.Duration
 	disk                           diskHealth
 	network                        networkHealth
+	cpu                            cpuHealth
 	isStopping                     bool
 	// isDiskSpaceLow makes the node drain, because a leader without space refuses its shard's writes.
 	isDiskSpaceLow bool
@@ -135,6 +136,8 @@ func (d *Detector) SetPeers(nodes []kv.NodeID, state *wire.SiteState) {
 	}
 	d.peers, d.groups = peers, append(slices.Clone(state.Shards), state.Control)
 	d.awaitsRedundancy, d.isAtVersion5 = state.AwaitsRedundancy, state.Allows(version.V5)
+	// A promoted site would count a draining node as failed, and stop waiting for its replicas.
+	d.cpu.isEnabled = state.Allows(version.V6) && state.Mode.GetRole().IsPrimary() && !state.AwaitsRedundancy
 	d.markNeighbors(state)
 }
 
@@ -210,6 +213,7 @@ func (d *Detector) Tick() bool {
 	d.updateOtherSiteContact()
 	d.updateCrossSiteRoutes()
 	d.forwardedPeers = slices.AppendSeq(d.forwardedPeers, d.listForwardedStandbyNodes)
+	d.updateCPUHealth()
 	d.updateDiskHealth(stats)
 	d.updateNetworkHealth()
 	d.isDiskSpaceLow = stats.LowSpace
@@ -266,6 +270,7 @@ func (d *Detector) NewHeartbeat(node kv.NodeID) *wire.Heartbeat {
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.HasSlowDisk(),
 		SendTimeNs: int64(now), EchoTimeNs: int64(p.timer.getEchoTime(now)),
 		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.HasSlowNetwork(),
+		CpuWaitNs: int64(d.cpu.getReportedWait()), CpuPoolId: d.cpu.poolID, SlowCpu: d.HasSlowCPU(), AvoidsSequencer: d.AvoidsSequencer(),
 	}
 }
 
@@ -311,25 +316,26 @@ func (d *Detector) UpdateLiveness(restore RestoreStatus) bool {
 	}
 	for _, p := range d.peers {
 		sharesOwnRole := ownRole == wire.PartitionRole_PARTITION_ROLE_REMAIN && p.hasLostAll(dead)
-		if d.isAlive(p) && (p.last.GetDraining() || p.partitionRole != wire.PartitionRole_PARTITION_ROLE_NONE || sharesOwnRole) {
+		if d.isAlive(p) && (p.last.GetDraining() || p.last.GetAvoidsSequencer() || p.partitionRole != wire.PartitionRole_PARTITION_ROLE_NONE || sharesOwnRole) {
 			controlDraining = append(controlDraining, uint32(p.node))
 		}
 	}
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
 	hasOtherReason := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.network.isSlow(d.clock) || isWithdrawn ||
-		restore.IsCatchingUp || d.hasFaultyInterface
+		restore.IsCatchingUp || d.hasFaultyInterface || d.HasSlowCPU()
 	isDraining, drainsOnlyForDisk := hasOtherReason || d.HasSlowDisk(), !hasOtherReason && d.HasSlowDisk()
 	hasPartitionRole := ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
-	isControlDraining, controlDrainsOnlyForDisk := isDraining || hasPartitionRole, drainsOnlyForDisk && !hasPartitionRole
+	isControlDraining, controlDrainsOnlyForDisk := isDraining || hasPartitionRole || d.AvoidsSequencer(), drainsOnlyForDisk && !hasPartitionRole
 	if d.liveness.Withdrawn == isWithdrawn && slices.Equal(d.liveness.WithdrawnPeers, withdrawn) && d.liveness.HasUncheckedRestore == restore.IsUnchecked &&
 		d.liveness.IsUnvouched == restore.IsUnvouched && d.liveness.HasOriginalDisk == restore.HasOriginalDisk && slices.Equal(d.liveness.LatePeers, late) &&
 		d.liveness.DrainsOnlyForDisk == drainsOnlyForDisk && d.controlLiveness.DrainsOnlyForDisk == controlDrainsOnlyForDisk &&
-		slices.Equal(d.liveness.StalledPeers, stalled) && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
+		d.liveness.HasSlowCpu == d.HasSlowCPU() && slices.Equal(d.liveness.StalledPeers, stalled) && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
 	}
 	d.liveness = &wire.Liveness{
 		Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn, HasUncheckedRestore: restore.IsUnchecked,
 		StalledPeers: stalled, DrainsOnlyForDisk: drainsOnlyForDisk, IsUnvouched: restore.IsUnvouched, HasOriginalDisk: restore.HasOriginalDisk, LatePeers: late,
+		HasSlowCpu: d.HasSlowCPU(),
 	}
 	d.controlLiveness = &wire.Liveness{
 		Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining, Withdrawn: isWithdrawn, WithdrawnPeers: withdrawn,

@@ -77,5 +77,5 @@ func (d *Detector) updateDiskHealth(stats wal.Stats) {
 	for p := range d.listLiveNeighbors {
 		latencies = append(latencies, time.Duration(p.last.WriteLatencyMs)*time.Millisecond)
 	}
-	d.disk.updateVerdict(latencies, d.clock)
+	d.disk.updateVerdict(d.dropUnlessCPUIsFast(latencies), d.clock)
 }

@@ -76,5 +76,5 @@ func (d *Detector) updateNetworkHealth() {
 		}
 	}
 	d.network.recordRoundTrips(own)
-	d.network.compareLatency(d.network.roundTrip, 0, reported, d.clock)
+	d.network.compareLatency(d.network.roundTrip, 0, d.dropUnlessCPUIsFast(reported), d.clock)
 }

@@ -24,10 +24,14 @@ func (v *slowVerdict) compareLatency(latency, stall time.Duration, peerLatencies
 	}
 	slices.Sort(peerLatencies)
 	limit := max(timing.MinSlowLatency, slowRatio*peerLatencies[len(peerLatencies)/2])
+	v.compareWithLimit(latency, limit, stall >= max(timing.DiskStallThreshold, limit), now)
+}
+
+// compareWithLimit gives the verdict after timing.SlowVerdictTimeout at limit, or at once if isStalled. It lasts until latency has stayed below half of limit.
+func (v *slowVerdict) compareWithLimit(latency, limit time.Duration, isStalled bool, now time.Duration) {
 	if latency < limit {
 		v.unsuspectedAt = now
 	}
-	isStalled := stall >= max(timing.DiskStallThreshold, limit)
 	switch {
 	case v.isSlow(now):
 		if isStalled || latency >= limit/2 {

@@ -11,8 +11,22 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
-// maxCopiesPerNode bounds the replicas that are being copied to one node.
-const maxCopiesPerNode = 8
+// A node receives minCopiesPerNode replicas at a time, or as many as have copyWindowBytes, up to the shard count divided by
+// copyRoundCount. The time of a small copy is that of its protocol steps, which overlap.
+const (
+	minCopiesPerNode, copyRoundCount = 8, 8
+	copyWindowBytes                  = 256 << 20
+)
+
+// getCopyWindow returns how many replicas may be copied to one node at a time.
+func (v View) getCopyWindow() int {
+	isMeasured := func(node kv.NodeID) bool { return v.getNodeCondition(node).disk != nil }
+	if !slices.ContainsFunc(v.LocalNodes, isMeasured) {
+		return minCopiesPerNode
+	}
+	fittingCount := int(copyWindowBytes / max(measureCopyBytes(v.State.Shards, v.getNodeCondition), 1))
+	return max(min(fittingCount, len(v.State.Shards)/copyRoundCount), minCopiesPerNode)
+}
 
 // groupMove compares one group's replicas with its placement and its target.
 type groupMove struct {
@@ -104,7 +118,7 @@ func (v View) AdvanceChange() *wire.SiteState {
 	if next := v.keepLiveVoters(moves); next != nil {
 		return next
 	}
-	copyCounts := map[uint32]int{}
+	copyCounts, copyWindow := map[uint32]int{}, v.getCopyWindow()
 	for _, move := range moves {
 		for _, node := range move.listJoiningNodes() {
 			copyCounts[node]++
@@ -118,7 +132,7 @@ func (v View) AdvanceChange() *wire.SiteState {
 	slices.SortStableFunc(moves, func(left, right groupMove) int { return left.liveVoterCount - right.liveVoterCount })
 	var next *wire.SiteState
 	for _, move := range moves {
-		step := v.planStep(move, copyCounts)
+		step := v.planStep(move, copyCounts, copyWindow)
 		// A leader of an earlier release would finish the change without clearing the control group's previous voters.
 		recordsControlVoters := move.group == kv.ControlGroup && v.State.Allows(version.V5)
 		switch {
@@ -144,7 +158,7 @@ func (v View) AdvanceChange() *wire.SiteState {
 }
 
 // planStep returns the group's next placement, or nil if it has to wait.
-func (v View) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placement {
+func (v View) planStep(move groupMove, copyCounts map[uint32]int, copyWindow int) *wire.Placement {
 	move.target = v.skipUnavailableNodes(move)
 	isDead := func(node uint32) bool { return v.Detector.IsDead(kv.NodeID(node)) }
 	isAbandoned := func(node uint32) bool {
@@ -164,7 +178,7 @@ func (v View) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placemen
 	step := placement.StepToward(move.current, move.target, isAbandoned)
 	for _, node := range placement.Subtract(step.Nodes, move.current.Nodes) {
 		needsCopy := !slices.Contains(move.voters, node)
-		if !v.Detector.HasAnswered(kv.NodeID(node)) || needsCopy && !v.mayReceiveCopy(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode || v.mayFormRestoredMajority(move, step, kv.NodeID(node)) {
+		if !v.Detector.HasAnswered(kv.NodeID(node)) || needsCopy && !v.mayReceiveCopy(kv.NodeID(node)) || copyCounts[node] >= copyWindow || v.mayFormRestoredMajority(move, step, kv.NodeID(node)) {
 			return nil
 		}
 		copyCounts[node]++

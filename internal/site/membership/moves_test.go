@@ -52,7 +52,7 @@ func TestLeastRedundantShardsAreCopiedFirst(t *testing.T) {
 	state, log := newSiteState(3), memlog.New()
 	state.Shards, state.MembershipTarget = nil, &wire.MembershipTarget{Control: state.Control}
 	for _, nodes := range [][]uint32{{1, 2}, {1}} {
-		for range maxCopiesPerNode {
+		for range minCopiesPerNode {
 			state.Shards = append(state.Shards, &wire.Placement{Nodes: nodes})
 			state.MembershipTarget.Shards = append(state.MembershipTarget.Shards, &wire.Placement{Nodes: append(slices.Clone(nodes), newNode)})
 		}
@@ -102,5 +102,16 @@ func TestMoveWaitsOnlyIfItMayFormRestoredMajority(t *testing.T) {
 				t.Errorf("hasMoved is %t, expected %t", hasMoved, test.isExpected)
 			}
 		})
+	}
+}
+
+func TestCopyWindowFollowsTheSizeOfTheShards(t *testing.T) {
+	state := newSiteState(1)
+	state.Shards = slices.Repeat([]*wire.Placement{{Nodes: []uint32{1}}}, 1024)
+	for dataBytes, expected := range map[uint64]int{1 << 20: 128, 8 << 30: 25, 1 << 40: minCopiesPerNode} {
+		view := View{State: state, LocalNodes: state.ListLocalNodes(), Self: 1, OwnDiskUsage: &wire.DiskUsage{DataBytes: dataBytes}}
+		if window := view.getCopyWindow(); window != expected {
+			t.Errorf("with %d bytes in 1,024 shards, a node gets %d copies at a time, expected %d", dataBytes, window, expected)
+		}
 	}
 }

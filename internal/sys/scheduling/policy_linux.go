@@ -9,19 +9,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// setBatchPolicy repeats its pass over the threads, because one that it has not reached may start another.
-func setBatchPolicy() error {
+func setBatchPolicy() error { return applyToThreads(os.Getpid(), "SCHED_BATCH", setThreadPolicy) }
+
+// applyToThreads repeats its pass over the threads of a process, because one that it has not reached may start another. name is for an error.
+func applyToThreads(processID int, name string, apply func(threadID int) error) error {
 	visited := map[int]bool{}
 	for previousCount := -1; len(visited) > previousCount; {
 		previousCount = len(visited)
-		threadIDs, err := listThreadIDs()
+		threadIDs, err := listThreadIDs(processID)
 		if err != nil {
 			return err
 		}
 		for _, threadID := range threadIDs {
 			visited[threadID] = true
-			if err := setThreadPolicy(threadID); err != nil && !errors.Is(err, unix.ESRCH) {
-				return fmt.Errorf("set SCHED_BATCH for thread %d: %w", threadID, err)
+			if err := apply(threadID); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("set %s for thread %d: %w", name, threadID, err)
 			}
 		}
 	}
@@ -37,8 +39,8 @@ func setThreadPolicy(threadID int) error {
 	return unix.SchedSetAttr(threadID, attributes, 0)
 }
 
-func listThreadIDs() ([]int, error) {
-	tasks, err := os.ReadDir("/proc/self/task")
+func listThreadIDs(processID int) ([]int, error) {
+	tasks, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", processID))
 	threadIDs := make([]int, len(tasks))
 	for index := 0; index < len(tasks) && err == nil; index++ {
 		threadIDs[index], err = strconv.Atoi(tasks[index].Name())

@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"os"
 	"runtime"
 	"testing"
 
@@ -26,7 +27,7 @@ func TestPolicyAppliesToExistingAndLaterThreads(t *testing.T) {
 		}()
 		<-locked
 	}
-	threadIDs, err := listThreadIDs()
+	threadIDs, err := listThreadIDs(os.Getpid())
 	if err != nil || len(threadIDs) < laterThreadCount {
 		t.Fatalf("listed %d threads with error %v, expected at least %d", len(threadIDs), err, laterThreadCount)
 	}

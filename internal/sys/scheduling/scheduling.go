@@ -1,4 +1,4 @@
-// Package scheduling sets how the kernel schedules the process's threads.
+// Package scheduling sets and measures how the kernel schedules the process's threads.
 package scheduling
 
 // DisableWakeupPreemption keeps a thread that wakes from preempting a running one, now and in all later threads.

@@ -180,7 +180,7 @@ func (i *instance) maybePublishLoad() {
 		return
 	}
 	m := i.machine
-	measured := loadmeter.Node{SiteNodeCount: i.siteNodeCount, HasManyRequests: true}
+	measured := loadmeter.Node{SiteNodeCount: i.siteNodeCount, RequestCount: uint64((m.sim.getClock() - i.startTime).Microseconds())}
 	i.loadMeter.MaybePublish(m.sim.getClock()-i.startTime, measured, func(worker actor.ID, load *wire.Load) {
 		i.loops[worker].mailbox = append(i.loops[worker].mailbox, loopEvent{from: m.settings.ID, message: load})
 	})

@@ -136,4 +136,4 @@ func Take[Message wire.Message](env *Env) []Envelope[Message] {
 }
 
 // ReadClocks is an actor.ClockReader.
-func (e *Env) ReadClocks() (time.Duration, time.Time) { return e.Now(), e.WallTime() }
+func (env *Env) ReadClocks() (time.Duration, time.Time) { return env.Now(), env.WallTime() }

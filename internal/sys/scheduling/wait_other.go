@@ -1,0 +1,13 @@
+//go:build !linux
+
+package scheduling
+
+import "errors"
+
+func readCPUCounters() (cpuCounters, uint64, error) { return cpuCounters{}, 0, errors.ErrUnsupported }
+
+// SetCores needs Linux.
+func SetCores(int, []int) error { return errors.ErrUnsupported }
+
+// ListCores needs Linux.
+func ListCores() ([]int, error) { return nil, errors.ErrUnsupported }
