@@ -180,7 +180,7 @@ func (r *Run) newProgressDescriber() func() string {
 			line += fmt.Sprintf("  (%v)", recent.lastError)
 		}
 		previous = now
-		r.seconds.add(Second{LatencyP99: recent.latency.Percentile(99), MissCount: uint64(recent.missCount)})
+		r.seconds.add(Second{LatencyP99: recent.latency.Percentile(99), MissCount: recent.missCount})
 		return line
 	}
 }
