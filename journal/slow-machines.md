@@ -36,3 +36,7 @@ because its own threads shared its one core, and it compared itself with drained
 
 Shedding required the request rate from which batches are paced, about 6,500 a second. A node with 30 ms per batch serves fewer, so it kept its leaderships, and 9% of all commits failed.
 It now needs 500 a second, and the permission lasts until the overload has ended.
+
+## Questions for separate machines
+
+One machine has no steal time and no network. Six machines with 8 cores must show whether the verdicts fire or flap under a real host's noise, and how a fetch compares with a whole round of confirmation.
