@@ -9,7 +9,7 @@ At 300,000 commits/s on six machines, a call waited 14 to 21 ms for its epoch, w
 
 | Cause | Share |
 |---|---|
-| The stages measure different things. `epoch` begins when a call arrives. `confirmation` begins when a read has finished, and a bound read's round has run beside its fetch by then. | Unknown. With `freight`, it has few samples, and differs between equal nodes by a factor of 8. |
+| The stages measure different things. `epoch` begins when a call arrives. `confirmation` begins when a read has finished, and a bound read's round has run beside its fetch by then. | Most of it: against a whole round, the fetch already took only 0.8 to 1.2 times as long. |
 | A fetch was held back until the previous one was 1.5 write intervals old, and then waited for the next write too. | 0.75 intervals, which are a fifth of a round trip |
 | It passed the agent's mailbox and the end of its batch, which on the leader includes the pass over all shards. | Grows with the site |
 | It needs the leader, where a confirmation needs the faster of two followers. | Everything, when the leader is on the slowest machine |
@@ -42,3 +42,16 @@ Six local nodes on six shared cores at 20,000 commits/s, with a delay of 1 ms be
 | The first two options | 5.7 to 7.5 | 11.6 to 12.0 | 27 | 68 |
 
 `quorum` fell as much as `epoch`, so this pair does not separate the change from the machine's noise.
+
+Six machines with 8 cores and TLS, without a standby, one verified run each. A temporary patch in both versions timed a whole round of confirmation per shard every 50 ms,
+which may include one batch before the round starts. Means in ms, by node:
+
+| | `epoch` | A round | Their ratio |
+|---|---|---|---|
+| 36b4e663, 150,000 commits/s | 4.2 to 8.4 | 5.0 to 7.9 | 0.84 to 1.06 |
+| New | 4.7 to 7.3 | 5.3 to 7.8 | 0.82 to 1.04 |
+| 36b4e663, 300,000 commits/s | 6.3 to 14.2 | 6.6 to 11.6 | 0.87 to 1.22 |
+| New | 5.7 to 12.0 | 7.1 to 11.6 | 0.78 to 1.04 |
+| New, 150,000, from 4 s after 16 busy loops began beside the control leader | 5.7 to 8.5 | 5.5 to 8.3 | 0.97 to 1.11 |
+
+On these machines the sequencer happened to be on a fast one, and the change did not move the median at 300,000 commits/s (31 ms before, 33 after).

@@ -248,7 +248,8 @@ func (f *epochFetcher) isFetchDue(callCount int) bool {
 		busyInterval /= sharedFetchesPerWrite
 		maxCount, overlapInterval = maxFetchCount, busyInterval
 	}
-	elapsed := f.env.Now() - f.getFetch(f.started).startTime
+	// The gateway runs at multiples of the interval, with some jitter. Without this slack it would skip every second turn.
+	elapsed := f.env.Now() - f.getFetch(f.started).startTime + busyInterval/4
 	mayStart := f.countInFlight() == 0 || f.countInFlight() < maxCount && elapsed >= overlapInterval
 	return mayStart && !f.isPaused && (!isBusy || elapsed >= busyInterval) && f.hasDemand()
 }

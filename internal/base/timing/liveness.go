@@ -46,7 +46,7 @@ const (
 	// MinSlowCPUWait is the shortest mean wait for a core for which a node drains.
 	MinSlowCPUWait = 500 * time.Microsecond
 	// MinSlowSequencerWait is the shortest for which it gives up the sequencer.
-	MinSlowSequencerWait = 300 * time.Microsecond
+	MinSlowSequencerWait = 120 * time.Microsecond
 	// SlowNodeReturnTime is the time over which a node that has lacked CPU takes its leaderships back.
 	SlowNodeReturnTime = 8 * time.Second
 	// SlowVerdictTimeout is how long it must be slow. That exceeds the time by which

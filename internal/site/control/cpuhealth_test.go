@@ -48,7 +48,7 @@ func TestNodeDrainsOnlyIfItWaitsLongerForACoreThanMostPeers(t *testing.T) {
 		"one slow node":     {[]time.Duration{3000, 100, 100, 100, 100}, false, version.V6, 2, []uint32{1}},
 		"two slow nodes":    {[]time.Duration{3000, 3000, 100, 100, 100}, false, version.V6, 3, []uint32{1, 2}},
 		"a slow site":       {[]time.Duration{3000, 2000, 2500, 2000, 3000}, false, version.V6, 1, nil},
-		"below the minimum": {[]time.Duration{250, 20, 20, 20, 20}, false, version.V6, 1, nil},
+		"below the minimum": {[]time.Duration{110, 20, 20, 20, 20}, false, version.V6, 1, nil},
 		"the same cores":    {[]time.Duration{3000, 100, 100, 100, 100}, true, version.V6, 1, nil},
 		"an older version":  {[]time.Duration{3000, 100, 100, 100, 100}, false, version.V5, 1, nil},
 	} {
@@ -85,9 +85,9 @@ func TestOnlyTheSlowestThirdDrains(t *testing.T) {
 
 func TestSequencerLeavesANodeThatIsOnlySomewhatSlower(t *testing.T) {
 	s := newSiteAtVersion(t, config.Primary, 3, version.V6)
-	s.reportCPUWaits(3*time.Second, false, 450, 200, 200)
+	s.reportCPUWaits(3*time.Second, false, 350, 100, 200)
 	s.requireSlowCPUs(2)
-	s.reportCPUWaits(10*time.Second, false, 300, 200, 200)
+	s.reportCPUWaits(10*time.Second, false, 200, 100, 200)
 	s.requireSlowCPUs(2)
 }
 

@@ -14,7 +14,7 @@ const (
 	// A node drains from cpuRatio times the wait of most neighbors.
 	cpuRatio = 3
 	// Every transaction waits for the sequencer, and it moves cheaply. It leaves from sequencerRatio times the wait of the best other control node.
-	sequencerRatio = 2
+	sequencerRatio = 3
 )
 
 // cpuHealth decides whether the node waits so much longer for a core than its peers that it should not lead.

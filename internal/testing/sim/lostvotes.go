@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 )
 
 // noticeConfirmationTime exceeds the time in which a primary that advances the cut returns a standby's notice.
@@ -58,7 +59,8 @@ func (s *simulation) recordRepair(site string) {
 		s.monitor.arbitration.lostVotes.repairedInstance = other.Attachment.InstanceId
 	}
 	for _, m := range s.listMachines(site) {
-		m.hasUnrepairedDisk = false
+		// A standby's status shows all replicas a moment before the check of a restored disk has ended.
+		m.hasUnrepairedDisk = m.hasUnrepairedDisk && restorecheck.HasRestoreMark(m.disk)
 	}
 }
 
