@@ -741,6 +741,10 @@ type NodeStatus struct {
 	SlowDisk bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	// The same for its round trips to them.
 	SlowNetwork bool `protobuf:"varint,50,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
+	// The same for its waits for a core, in the kernel's run queue or for the hypervisor.
+	SlowCpu bool `protobuf:"varint,380,opt,name=slow_cpu,json=slowCpu,proto3" json:"slow_cpu,omitempty"`
+	// The recent mean of those waits. Zero means unknown.
+	CpuWaitUs uint64 `protobuf:"varint,381,opt,name=cpu_wait_us,json=cpuWaitUs,proto3" json:"cpu_wait_us,omitempty"`
 	// The node hears nothing from the other site although its peers do, so it hands over its leaderships.
 	LostOtherSite bool `protobuf:"varint,180,opt,name=lost_other_site,json=lostOtherSite,proto3" json:"lost_other_site,omitempty"`
 	// The nodes of its site or of the standby that the node reaches only through a third one.
@@ -850,6 +854,20 @@ func (x *NodeStatus) GetSlowNetwork() bool {
 		return x.SlowNetwork
 	}
 	return false
+}
+
+func (x *NodeStatus) GetSlowCpu() bool {
+	if x != nil {
+		return x.SlowCpu
+	}
+	return false
+}
+
+func (x *NodeStatus) GetCpuWaitUs() uint64 {
+	if x != nil {
+		return x.CpuWaitUs
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetLostOtherSite() bool {
@@ -2117,7 +2135,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xcf\x05\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8c\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2127,7 +2145,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\x121\n" +
 	"\x15history_start_unix_ms\x18x \x01(\x03R\x12historyStartUnixMs\x12\x1b\n" +
 	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x12!\n" +
-	"\fslow_network\x182 \x01(\bR\vslowNetwork\x12'\n" +
+	"\fslow_network\x182 \x01(\bR\vslowNetwork\x12\x1a\n" +
+	"\bslow_cpu\x18\xfc\x02 \x01(\bR\aslowCpu\x12\x1f\n" +
+	"\vcpu_wait_us\x18\xfd\x02 \x01(\x04R\tcpuWaitUs\x12'\n" +
 	"\x0flost_other_site\x18\xb4\x01 \x01(\bR\rlostOtherSite\x12(\n" +
 	"\x0fforwarded_peers\x18\x88\x04 \x03(\rR\x0eforwardedPeers\x12\x19\n" +
 	"\aleaving\x18\xb5\x01 \x01(\bR\aleaving\x12%\n" +

@@ -225,6 +225,8 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.HistoryStartUnixMs = m.HistoryStartUnixMs
 	r.SlowDisk = m.SlowDisk
 	r.SlowNetwork = m.SlowNetwork
+	r.SlowCpu = m.SlowCpu
+	r.CpuWaitUs = m.CpuWaitUs
 	r.LostOtherSite = m.LostOtherSite
 	r.Leaving = m.Leaving
 	r.BinaryVersion = m.BinaryVersion
@@ -1369,6 +1371,25 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.CpuWaitUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CpuWaitUs))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.SlowCpu {
+		i--
+		if m.SlowCpu {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.InvalidCredentialsFiles) > 0 {
 		for iNdEx := len(m.InvalidCredentialsFiles) - 1; iNdEx >= 0; iNdEx-- {
@@ -2975,6 +2996,12 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SlowCpu {
+		n += 3
+	}
+	if m.CpuWaitUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CpuWaitUs))
 	}
 	if len(m.ForwardedPeers) > 0 {
 		l = 0
@@ -5758,6 +5785,45 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.InvalidCredentialsFiles = append(m.InvalidCredentialsFiles, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCpu", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowCpu = bool(v != 0)
+		case 381:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuWaitUs", wireType)
+			}
+			m.CpuWaitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuWaitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 520:
 			if wireType == 0 {
 				var v uint32
@@ -11158,6 +11224,45 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.InvalidCredentialsFiles = append(m.InvalidCredentialsFiles, stringValue)
 			iNdEx = postIndex
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCpu", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowCpu = bool(v != 0)
+		case 381:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuWaitUs", wireType)
+			}
+			m.CpuWaitUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CpuWaitUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 520:
 			if wireType == 0 {
 				var v uint32
