@@ -18,6 +18,9 @@ const (
 	// replicas starts one every minCheckpointSpacing, for as long as each replica gets one per SmallDeltaCheckpointInterval.
 	minEfficientDeltaBytes = 2 << 20
 	minCheckpointSpacing   = 80 * time.Millisecond
+	// A round is extended by its lateness divided by latenessDivisor. After a slow phase of the disk of 20 s, checkpoints
+	// then write at 2.7 times the rate of commits, and have caught up before the next. See journal/slow-disk-phases.md.
+	latenessDivisor = 4
 )
 
 // checkpointer decides when one replica folds its delta into its base, and does that.
@@ -41,13 +44,14 @@ type checkpointer struct {
 }
 
 // getSpan returns the time over which to spread a round of checkpoints like the
-// one that is due. Late checkpoints are larger, so they catch up at a bounded rate of bytes.
+// one that is due. Late checkpoints are larger, so their round takes longer, which bounds its rate of bytes.
 func (c *checkpointer) getSpan() time.Duration {
 	interval := min(c.getInterval(), timing.CheckpointInterval)
 	if interval < timing.CheckpointInterval/2 || c.store.DeltaBytes() < idleDeltaBytes {
 		return interval
 	}
-	return min(c.env.Now()-c.last, max(2*timing.CheckpointInterval, min(c.getInterval(), c.getSpacedInterval())))
+	interval = min(c.getInterval(), c.getSpacedInterval())
+	return interval + min((c.env.Now()-c.last-interval)/latenessDivisor, timing.CheckpointInterval)
 }
 
 // getSpacedInterval returns the interval of the deltas below minEfficientDeltaBytes.

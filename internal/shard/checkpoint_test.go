@@ -57,3 +57,14 @@ func TestManyReplicasCheckpointSmallDeltasLessOften(t *testing.T) {
 		requireEqual(t, fmt.Sprintf("the span of a round for %+v", test), c.getSpan(), test.expected)
 	}
 }
+
+func TestLateCheckpointsCatchUpAtBoundedRate(t *testing.T) {
+	local, _ := newTestShard(t)
+	mutation := kv.Mutation{Kind: kv.Put, Key: []byte("key"), Payload: make([]byte, minEfficientDeltaBytes)}
+	local.store.Apply(kv.Commit{Timestamp: 1, Mutations: kv.Mutations(nil).Append(mutation)})
+	c := checkpointer{localShard: local, stats: new(Stats), budgets: &budgets{deltaBytes: 100 << 20}}
+	for age, expected := range map[time.Duration]time.Duration{10 * time.Second: 10 * time.Second, 30 * time.Second: 15 * time.Second, time.Hour: 20 * time.Second} {
+		c.last = c.env.Now() - age
+		requireEqual(t, fmt.Sprintf("the span of a round %v after the last checkpoint", age), c.getSpan(), expected)
+	}
+}

@@ -97,7 +97,7 @@ func TestMergeWithDirectReadsKeepsAllRows(t *testing.T) {
 	engine, b := openDirectBase(t)
 	reference, err := membase.NewEngine().OpenBase(0)
 	require.NoError(t, err)
-	for range 15 {
+	for range 33 {
 		indexes := slices.Compact(slices.Sorted(slices.Values(append(random.Perm(30_000)[:6000], 0))))
 		putRows(t, b, indexes)
 		putRows(t, reference, indexes)

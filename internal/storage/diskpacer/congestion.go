@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A log write is expected to take twice the fastest one, plus latencyMargin, plus its transfer at transferRate.
-	latencyMargin = 2 * time.Millisecond
+	latencyMargin = 800 * time.Microsecond
 	transferRate  = 400 << 20
 	// An interval is congested only if the excess over that is more than maxExcessShare of its time.
 	maxExcessShare = 0.25

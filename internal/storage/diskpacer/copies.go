@@ -26,7 +26,7 @@ func (t *copyThrottle) endInterval(elapsed time.Duration, isCongested bool) (has
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	usedRate := float64(t.byteCount) / elapsed.Seconds()
-	t.meanRate = (t.meanRate*copyAveragingTime.Seconds() + float64(t.byteCount)) / (copyAveragingTime + elapsed).Seconds()
+	t.meanRate = updateMeanRate(t.meanRate, copyAveragingTime, t.byteCount, elapsed)
 	if t.byteCount = 0; !isCongested {
 		t.rate = min(max(t.rate+copyRateIncrease*float64(elapsed/adjustmentInterval), min(t.rate*copyRecoveryFactor, t.recoveryRate)), maxRate)
 		return false

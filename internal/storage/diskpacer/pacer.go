@@ -5,7 +5,7 @@
 // both. Afterwards it raises that of checkpoints, and only then that of compactions. It never starves
 // them: each has a lowest rate that rises with its urgency, gradually, because a burst on a slow disk stalls the log.
 // Full copies of a replica have a third rate, which falls before the other two.
-// The measurements are in journal/disk-priority.md.
+// The measurements are in journal/disk-priority.md and journal/slow-disk-phases.md.
 package diskpacer
 
 import (
@@ -25,12 +25,18 @@ const (
 	compactionRateIncrease = 1 << 20
 
 	// The urgency of checkpoints grows from 0 to 1 between these shares of the deltas' budget,
-	minPressure, maxPressure = 0.65, 0.9
-	// and between these times of congestion, which as much time without congestion offsets.
-	minCongestionTime, maxCongestionTime = 20 * time.Second, 50 * time.Second
+	minPressure, maxPressure = 0.7, 0.9
+	// and between these times of congestion. Time without congestion offsets that recoveryFactor times as fast.
+	minCongestionTime, maxCongestionTime = 30 * time.Second, 60 * time.Second
+	recoveryFactor                       = 3
+
+	// Checkpoints always get this share of the log's rate, averaged over logAveragingTime. That is over a third of
+	// what they need, and a steady trickle delays the log less than the burst that full deltas would force later.
+	minCheckpointShare = 0.3
+	logAveragingTime   = 2 * time.Second
 
 	// A slow phase of a disk lasts for seconds, and each attempt to exceed its rate stalls the log again.
-	// So the rates rise only recoveryDelay after the last congestion.
+	// So the rates rise only recoveryDelay after the last congestion, unless memory is short.
 	recoveryDelay = time.Second
 )
 
@@ -46,6 +52,9 @@ type Pacer struct {
 	congestionTime time.Duration
 	// recoveryStart is when the rates may rise again.
 	recoveryStart time.Time
+	// logRate is in bytes per second, without the logBytes of the current interval.
+	logRate  float64
+	logBytes int
 }
 
 // New returns a Pacer. getPressure returns the share of their budget that the deltas use.
@@ -61,6 +70,7 @@ func (p *Pacer) RecordLogWrite(duration time.Duration, byteCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.latencies.recordWrite(duration, byteCount)
+	p.logBytes += byteCount
 	p.adjustRates(time.Now())
 }
 
@@ -110,13 +120,14 @@ func (p *Pacer) adjustRates(now time.Time) {
 		return
 	}
 	isCongested := p.latencies.endInterval(elapsed)
+	p.logRate, p.logBytes = updateMeanRate(p.logRate, logAveragingTime, p.logBytes, elapsed), 0
 	switch haveCopiesYielded := p.copies.endInterval(elapsed, isCongested); {
 	case haveCopiesYielded:
 	case isCongested:
-		p.checkpoints.halveRate(elapsed)
-		p.compactions.halveRate(elapsed)
+		p.checkpoints.lowerRate(elapsed, max(minCheckpointShare*p.logRate, minRate))
+		p.compactions.lowerRate(elapsed, minRate)
 		p.congestionTime, p.recoveryStart = min(p.congestionTime+elapsed, maxCongestionTime), now.Add(recoveryDelay)
-	case now.Before(p.recoveryStart):
+	case now.Before(p.recoveryStart) && p.getPressure() < minPressure:
 		p.checkpoints.keepRate()
 		p.compactions.keepRate()
 		p.congestionTime = min(p.congestionTime+elapsed, maxCongestionTime)
@@ -126,9 +137,14 @@ func (p *Pacer) adjustRates(now time.Time) {
 				p.compactions.raiseRate(1, compactionRateIncrease)
 			}
 		}
-		p.congestionTime = max(p.congestionTime-elapsed, 0)
+		p.congestionTime = max(p.congestionTime-recoveryFactor*elapsed, 0)
 	}
 	p.intervalStart = now
+}
+
+// updateMeanRate returns a moving average over averagingTime, after byteCount bytes in elapsed.
+func updateMeanRate(meanRate float64, averagingTime time.Duration, byteCount int, elapsed time.Duration) float64 {
+	return (meanRate*averagingTime.Seconds() + float64(byteCount)) / (averagingTime + elapsed).Seconds()
 }
 
 func computeTransferTime(byteCount int, rate float64) time.Duration {

@@ -31,8 +31,8 @@ func drawBusyMachineLatency(random *rand.Rand) time.Duration {
 
 // simulatedDisk has a log that writes without pause, and a background writer that tries 250 MiB/s.
 type simulatedDisk struct {
-	logLatency, backgroundBytes, pressurePercent atomic.Int64
-	pacer                                        *Pacer
+	logLatency, backgroundBytes, pressurePercent, extraFrameBytes atomic.Int64
+	pacer                                                         *Pacer
 }
 
 func startDisk(ctx context.Context, logLatency time.Duration) *simulatedDisk {
@@ -48,7 +48,7 @@ func startDisk(ctx context.Context, logLatency time.Duration) *simulatedDisk {
 				latency = drawBusyMachineLatency(random)
 			}
 			time.Sleep(latency)
-			pacer.RecordLogWrite(latency, 4096)
+			pacer.RecordLogWrite(latency, 4096+int(disk.extraFrameBytes.Load()))
 		}
 	}()
 	go func() {
@@ -80,16 +80,21 @@ func TestBackgroundRateFollowsLogLatency(t *testing.T) {
 		},
 		"urgent checkpoints": {
 			{"before", fastWrite, 30, time.Second, 249, 251},
-			{"absorbing", slowWrite, 65, time.Second, 3, 5},
-			{"filling", slowWrite, 78, time.Second, 68, 75},
+			{"absorbing", slowWrite, 70, time.Second, 3, 5},
+			{"filling", slowWrite, 80, time.Second, 60, 68},
 			{"urgent", slowWrite, 90, time.Second, 249, 251},
 			{"no longer urgent", slowWrite, 30, time.Second, 3, 5},
+		},
+		"recovery with little memory": {
+			{"before", fastWrite, 30, time.Second, 249, 251},
+			{"during", slowWrite, 71, time.Second, 3, 6},
+			{"just after", fastWrite, 71, 0, 20, 100},
 		},
 		"lasting congestion": {
 			{"before", fastWrite, 30, time.Second, 249, 251},
 			{"rising", slowWrite, 30, (minCongestionTime + maxCongestionTime) / 2, 60, 80},
 			{"suspended", slowWrite, 30, maxCongestionTime + time.Second, 249, 251},
-			{"recovered", fastWrite, 30, maxCongestionTime, 249, 251},
+			{"recovered", fastWrite, 30, maxCongestionTime / 2, 249, 251},
 			{"paced again", slowWrite, 30, time.Second, 3, 5},
 		},
 		"busy machine": {
@@ -134,7 +139,7 @@ func TestCompactionsYieldToCheckpoints(t *testing.T) {
 			{"congested", slowWrite, 0, maxCongestionTime, 3, 5},
 			{"many runs", slowWrite, 0.5, time.Second, 60, 68},
 			{"stalled", slowWrite, 1, time.Second, 249, 251},
-			{"just after", fastWrite, 0, recoveryDelay, 5, 20},
+			{"just after", fastWrite, 0, 0, 5, 20},
 			{"after", fastWrite, 0, 20 * time.Second, 249, 251},
 		} {
 			disk.logLatency.Store(int64(step.logLatency))
@@ -148,6 +153,29 @@ func TestCompactionsYieldToCheckpoints(t *testing.T) {
 			if rate := byteCount / mebibyte; rate < step.lowMiB || rate > step.highMiB {
 				t.Errorf("%s: beside urgent checkpoints, compactions write %d MiB/s, expected %d to %d", step.name, rate, step.lowMiB, step.highMiB)
 			}
+		}
+		cancel()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestCheckpointsKeepShareOfLogRateThroughRepeatedSlowPhases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		disk := startDisk(ctx, fastWrite)
+		for phase := range 6 {
+			time.Sleep(12 * time.Second)
+			// The log writes 100 MiB/s.
+			disk.logLatency.Store(int64(slowWrite))
+			disk.extraFrameBytes.Store(mebibyte)
+			time.Sleep(22 * time.Second)
+			disk.backgroundBytes.Store(0)
+			time.Sleep(time.Second)
+			if rate := disk.backgroundBytes.Load() / mebibyte; rate < 28 || rate > 32 {
+				t.Errorf("at the end of slow phase %d, checkpoints write %d MiB/s, expected 28 to 32", phase, rate)
+			}
+			disk.extraFrameBytes.Store(0)
+			disk.logLatency.Store(int64(fastWrite))
 		}
 		cancel()
 		time.Sleep(time.Second)

@@ -51,13 +51,13 @@ func (t *throttle) reserveBytes(byteCount int, urgency float64) time.Duration {
 	return 0
 }
 
-// halveRate takes the time since the last change.
-func (t *throttle) halveRate(elapsed time.Duration) {
+// lowerRate halves the rate, down to lowestRate. elapsed is the time since the last change.
+func (t *throttle) lowerRate(elapsed time.Duration, lowestRate float64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The rate in use may be far below the limit, and halving the limit would then change nothing.
 	usedRate := max(float64(t.byteCount)/elapsed.Seconds(), t.rate/8)
-	t.rate, t.byteCount = max(min(t.rate, usedRate)/2, minRate), 0
+	t.rate, t.byteCount = max(min(t.rate, usedRate)/2, lowestRate), 0
 }
 
 // keepRate starts the next interval at the same rate.

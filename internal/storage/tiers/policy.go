@@ -4,8 +4,8 @@ package tiers
 const (
 	// An epoch of tier 1 is fanIn batches, and an epoch of tier 2 is fanIn of those.
 	// When an epoch ends, each partition merges the upper runs that it got meanwhile.
-	minFanIn    = 14
-	fanInSpread = 7
+	minFanIn    = 32
+	fanInSpread = 13
 	// maxOldRunCount bounds a partition's runs from ended epochs of tier 2. Only a large Tree with few writes reaches it.
 	maxOldRunCount = 32
 
@@ -38,13 +38,13 @@ const (
 	smallRunDivisor       = 200
 
 	// A Tree is behind or stalled if one partition has that many runs from its last recentBatchCount batches.
-	recentBatchCount = 64
-	behindRunCount   = 32
-	stallRunCount    = 48
+	recentBatchCount = 128
+	behindRunCount   = 64
+	stallRunCount    = 96
 	// maxRunCount stalls a Tree whatever the age of the runs.
-	maxRunCount = 112
+	maxRunCount = 176
 	// urgentRunMargin is the number of runs before a stall at which merges begin to be urgent.
-	urgentRunMargin = 20
+	urgentRunMargin = 40
 )
 
 func (tree *Tree) getTargetPartitionBytes(stats Stats) int64 {
