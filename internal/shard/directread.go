@@ -21,6 +21,8 @@ type fetchLog struct {
 	// results ascend by number. Each covers the fetches after the previous one, and the first those after discarded.
 	results   []fetchResult
 	discarded uint64
+	// subscribers are the leaders that need the next result. A worker may lead hundreds of shards.
+	subscribers []*primaryLeader
 }
 
 type fetchResult struct {
@@ -31,7 +33,7 @@ type fetchResult struct {
 
 func (log *fetchLog) add(result *wire.FetchResult, now time.Duration) {
 	if result.Timeline != log.timeline {
-		*log = fetchLog{timeline: result.Timeline}
+		*log = fetchLog{timeline: result.Timeline, subscribers: log.subscribers}
 	}
 	log.results = append(log.results, fetchResult{result.Number, kv.Epoch(result.Epoch).Timestamp(), now})
 	for now-log.results[0].time > timing.FetchResultRetention {
@@ -59,20 +61,42 @@ type directReads struct {
 	// newestFetch is the highest that a direct read has named.
 	newestFetch uint64
 	// waiters are resumed by the next wire.FetchResult.
-	waiters waitList
+	waiters      waitList
+	isSubscribed bool
+}
+
+// awaitFetch makes the leader get every result until it has that of newestFetch, and has no waiters.
+func (l *primaryLeader) awaitFetch() {
+	if log := &l.epochs.fetches; !l.direct.isSubscribed {
+		l.direct.isSubscribed, log.subscribers = true, append(log.subscribers, l)
+	}
+}
+
+func (l *primaryLeader) waitForFetch(resume func()) {
+	l.waiters.wait(&l.direct.waiters, resume)
+	l.awaitFetch()
 }
 
 func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
-	w.epochs.fetches.add(result, w.env.Now())
-	for _, r := range w.replicas.listLeaders() {
-		if l := r.primary; l != nil && l.isPrimaryOf(result.Timeline) {
+	log := &w.epochs.fetches
+	log.add(result, w.env.Now())
+	count := len(log.subscribers)
+	for _, l := range log.subscribers[:count] {
+		if l.direct.isSubscribed = false; l.hasEnded {
+			continue
+		}
+		if l.isPrimaryOf(result.Timeline) {
 			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
 			l.direct.barriers.removeUpTo(result.Number)
 			// The waiting writes go ahead of the next read, which would place a new barrier.
 			l.waiters.wake(&l.direct.waiters)
 			l.waiters.resumeReady()
 		}
+		if !l.isPrimaryOf(result.Timeline) || l.direct.newestFetch > result.Number {
+			l.awaitFetch()
+		}
 	}
+	log.subscribers = slices.Delete(log.subscribers, 0, count)
 }
 
 func (l *primaryLeader) getLatestFetch() fetchResult {
@@ -94,8 +118,9 @@ func (rd *read) startDirect() {
 		l.maxTimestamp = max(l.maxTimestamp, rd.at)
 	case l.tryPlaceBarriers(request):
 		rd.result.PendingFetch = request.PendingFetch
+		l.awaitFetch()
 	default:
-		l.waiters.wait(&l.direct.waiters, rd.startDirect)
+		l.waitForFetch(rd.startDirect)
 		return
 	}
 	rd.chooseTimestamp(request.Keys, l.maxTimestamp)
@@ -114,7 +139,7 @@ func (rd *read) reportFetchTimestamp() {
 	case fetch > l.direct.newestFetch:
 		rd.fail(wire.Failure_FAILURE_CONFLICT)
 	case fetch > l.getLatestFetch().number:
-		l.waiters.wait(&l.direct.waiters, rd.reportFetchTimestamp)
+		l.waitForFetch(rd.reportFetchTimestamp)
 	default:
 		timestamp, found := l.epochs.fetches.findTimestamp(fetch)
 		if !found {
@@ -135,6 +160,6 @@ func (l *primaryLeader) waitForDirectReads(t *transaction) bool {
 		return false
 	}
 	l.startLockWait(t, nil)
-	l.waiters.wait(&l.direct.waiters, func() { l.tryVote(t, nil) })
+	l.waitForFetch(func() { l.tryVote(t, nil) })
 	return true
 }

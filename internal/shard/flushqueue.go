@@ -8,6 +8,8 @@ type flushTask struct {
 	queue    *flushQueue
 	run      func()
 	isQueued bool
+	// hasTimer is set while the task is in its worker's flushTimers.
+	hasTimer bool
 }
 
 func (t *flushTask) schedule() {

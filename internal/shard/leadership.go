@@ -57,7 +57,7 @@ func (r *replica) tickAsLeader() {
 	} else {
 		r.standby.tick(r.imports.catchUp)
 	}
-	// A handover that failed leaves records unproposed.
+	// A handover that failed leaves records unproposed, and a deferral has a deadline.
 	if r.leader.entry.Len() > 0 {
 		r.flushTask.schedule()
 	}
@@ -68,7 +68,11 @@ func (r *replica) flushAsLeader() {
 		r.primary.waiters.resumeReady()
 	}
 	switch {
-	case !r.isProposalDue() || !r.raft.CanPropose():
+	case !r.isProposalDue():
+		if l := r.leader; l.hasUnproposedVotes && l.getVoteDeadline() > r.env.Now() {
+			r.shared.timers.setTimer(&r.flushTask, l.getVoteDeadline())
+		}
+	case !r.raft.CanPropose():
 	case !r.leader.proposeEntry():
 		// The replica was removed from its group. Its votes are void.
 		r.SetLeading(false)

@@ -44,7 +44,7 @@ func (w *Worker) maybeRunMaintenance() {
 func (w *Worker) isSteady() bool {
 	isSiteSteady := !wire.IsRunning(w.site.SiteProcedure) && w.site.Fence == nil && !w.site.isProcessUnchecked()
 	areReplicasSteady := w.host.IsQuiescent() && len(w.replicas.changing)+len(w.replicas.retired) == 0 && w.takeovers.replica == nil
-	hasCapacity := !w.budgets.isUnderPressure() && !w.budgets.isDiskSpaceLow && w.maintenance.appliedBytes < w.budgets.deltaBytes/unmeasuredBytesDivisor
+	hasCapacity := !w.budgets.isNearlyFull() && w.maintenance.appliedBytes < w.budgets.deltaBytes/unmeasuredBytesDivisor
 	return isSiteSteady && areReplicasSteady && hasCapacity
 }
 

@@ -1,8 +1,11 @@
 package shard
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// polledReplicas lists the replicas whose work waits for the log, for a peer or for a deadline. A worker's
+// polledReplicas lists the replicas whose work waits for the log or for a peer. A worker's
 // Flush checks only those, so its cost does not grow with the number of shards. The zero value is empty.
 type polledReplicas struct{ replicas []*replica }
 
@@ -19,8 +22,33 @@ func (p *polledReplicas) removeFinished() {
 	})
 }
 
-// hasPolledWork reports whether r has held relays, unproposed records or requests that await a confirmation.
+// hasPolledWork reports whether r has held relays or requests that await a confirmation.
 func (r *replica) hasPolledWork() bool {
-	return len(r.relays) > 0 || r.leader != nil && r.leader.entry.Len() > 0 || r.primary != nil && len(r.primary.confirmations.reads) > 0 ||
+	return len(r.relays) > 0 || r.primary != nil && len(r.primary.confirmations.reads) > 0 ||
 		r.standby != nil && len(r.standby.unconfirmedFetches) > 0
+}
+
+// flushTimers schedules flush tasks at their deadlines. The zero value is empty.
+type flushTimers struct{ timers []flushTimer }
+
+type flushTimer struct {
+	deadline time.Duration
+	task     *flushTask
+}
+
+// setTimer does nothing if task has a timer already.
+func (t *flushTimers) setTimer(task *flushTask, deadline time.Duration) {
+	if !task.hasTimer {
+		task.hasTimer, t.timers = true, append(t.timers, flushTimer{deadline, task})
+	}
+}
+
+func (t *flushTimers) scheduleDueTasks(now time.Duration) {
+	t.timers = slices.DeleteFunc(t.timers, func(timer flushTimer) bool {
+		if timer.deadline <= now {
+			timer.task.hasTimer = false
+			timer.task.schedule()
+		}
+		return timer.deadline <= now
+	})
 }

@@ -56,8 +56,13 @@ func (l *leader) isProposalDue() bool {
 	}
 	depth := l.raft.UnappliedCount()
 	// Other records do not justify an entry of their own, because no client waits for them.
-	hasOverdueVotes := l.hasUnproposedVotes && l.env.Now()-l.proposalTime >= l.env.GetFlushIntervals().GetProposal()
+	hasOverdueVotes := l.hasUnproposedVotes && l.env.Now() >= l.getVoteDeadline()
 	return depth == 0 || depth < maxPipelineDepth && (hasOverdueVotes || l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
+}
+
+// getVoteDeadline returns when votes stop waiting for the entries in flight.
+func (l *leader) getVoteDeadline() time.Duration {
+	return l.proposalTime + l.env.GetFlushIntervals().GetProposal()
 }
 
 // proposeEntry requires that Raft accepts proposals. It returns false if the replica has been removed from its group.

@@ -19,6 +19,7 @@ type resources struct {
 	budgets budgets
 	flushes flushQueue
 	polled  polledReplicas
+	timers  flushTimers
 	// areLeadersOutdated is set when the result of replicaSet.listLeaders or listStandbyReplicas may have changed.
 	areLeadersOutdated bool
 	// hasFollowerWork makes the next tick visit all replicas, and not only the leaders.

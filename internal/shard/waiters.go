@@ -25,6 +25,8 @@ type waiterQueue struct {
 // wait adds resume to list.
 func (q *waiterQueue) wait(list *waitList, resume func()) {
 	*list, q.count = append(*list, resume), q.count+1
+	// A deferred decision may hold what resume waits for.
+	q.scheduleResume()
 }
 
 // wake makes the elements of list ready, and empties it.
@@ -38,7 +40,6 @@ func (q *waiterQueue) wake(list *waitList) {
 // resumeLater makes resume ready.
 func (q *waiterQueue) resumeLater(resume func()) {
 	q.wait(&q.ready, resume)
-	q.scheduleResume()
 }
 
 // hasCapacityFor reports whether another request may wait for holder. One holder gets at most as many waiters as

@@ -265,10 +265,8 @@ func (w *Worker) Flush() {
 	w.polled.removeFinished()
 	for _, r := range w.polled.replicas {
 		r.deliverRelays()
-		if r.isProposalDue() {
-			r.flushTask.schedule()
-		}
 	}
+	w.timers.scheduleDueTasks(w.env.Now())
 	w.flushReplicas(w.host.FlushUrgent)
 	if w.host.HasDueEntries() {
 		w.env.FlushMessages()
