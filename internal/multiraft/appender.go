@@ -62,7 +62,7 @@ func (a *Appender) HandleMessages(from kv.NodeID, messages []wire.Message) {
 	if relays := a.takeRelays(messages); len(write.afterSync)+len(relays) > 0 {
 		byteCount := write.measureBytes(relays)
 		a.pendingBytes.Add(byteCount)
-		a.log.Append(wal.Batch{Updates: write.updates}, func() {
+		a.log.Append(wal.Batch{Updates: write.updates, IsDeferrable: !write.isUrgent && len(relays) == 0}, func() {
 			a.pendingBytes.Add(-byteCount)
 			write.complete(a.sendMessages)
 			for _, relay := range relays {
@@ -83,6 +83,8 @@ type tailWrite struct {
 	ends []tailEnd
 	// afterSync is sent once the updates and all earlier ones are durable.
 	afterSync []actor.Envelope
+	// isUrgent means that some request is not deferrable.
+	isUrgent bool
 }
 
 type tailEnd struct {
@@ -94,7 +96,7 @@ func (w *tailWrite) addEntries(tail *logTail, request *wire.Raft) {
 	if entries := tail.extend(request); len(entries) > 0 {
 		w.addUpdate(kv.ShardID(request.Shard), tail.state, entries)
 	}
-	w.ends = append(w.ends, tailEnd{tail, tail.lastIndex})
+	w.ends, w.isUrgent = append(w.ends, tailEnd{tail, tail.lastIndex}), w.isUrgent || !request.IsDeferrable
 	w.afterSync = append(w.afterSync, actor.Envelope{To: kv.NodeOfReplica(request.From), Message: &wire.Raft{
 		Shard: request.Shard, Type: uint32(raftpb.MsgAppResp), From: request.To, To: request.From, Term: request.Term, Index: tail.lastIndex,
 	}})

@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - No response that depends on a log write is sent before that write is durable.
-//   - Only locally durable entries are applied.
+//   - An entry is applied only when it is durable on a majority. Only a shard's leader applies one that its own log lacks.
 //   - The loop never waits for the disk once OpenReplica has returned.
 //   - What waits for the log is bounded, and a follower never fills its leader's disk.
 //   - A starting replica neither votes nor answers until it has compared its log
@@ -254,7 +254,7 @@ func (h *Host) writeBatch() {
 			r.completeWrite()
 		}
 	}
-	h.log.Append(wal.Batch{Updates: batch.updates}, func() {
+	h.log.Append(wal.Batch{Updates: batch.updates, IsDeferrable: !batch.isUrgent}, func() {
 		h.env.Post(complete)
 		h.env.PostMessages(batch.afterSync)
 	})

@@ -71,9 +71,6 @@ func findTerm(terms []wal.TermStart, index uint64) uint64 {
 
 func (c *logCache) getRecentStart() uint64 { return c.last + 1 - uint64(len(c.recent)) }
 
-// getRecent returns the entry at index, which must be durable and not applied.
-func (c *logCache) getRecent(index uint64) wal.Entry { return c.recent[index-c.getRecentStart()] }
-
 // appendDurable adds entries, replacing any at or above the first one's index.
 func (c *logCache) appendDurable(entries []wal.Entry) {
 	if len(entries) == 0 {

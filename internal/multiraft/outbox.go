@@ -20,6 +20,8 @@ func (o *outbox) sendRaft(message *wire.Raft) {
 		if !recovery.FilterOutgoing(new(o.getView()), message) {
 			return
 		}
+	case raftpb.MsgApp:
+		message.IsDeferrable = len(message.Entries) == 1 && o.deferrable == recovery.EntryID{Term: message.Term, Index: message.Index + 1}
 	case raftpb.MsgHeartbeat:
 		message.OffersLeadership = o.members.offersLeadershipTo(message.To)
 	case raftpb.MsgHeartbeatResp:

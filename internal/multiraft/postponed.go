@@ -23,7 +23,7 @@ type postponedApplies struct {
 
 func (r *Replica) hasPostponedEntries() bool { return r.postponed.lastIndex > r.applied.Index }
 
-// applyOrPostpone takes the entries up to lastIndex, which are committed and durable.
+// applyOrPostpone takes the entries up to lastIndex, which may be applied.
 func (r *Replica) applyOrPostpone(lastIndex uint64) {
 	first := r.postponed.lastIndex + 1
 	if lastIndex < first {
@@ -35,7 +35,7 @@ func (r *Replica) applyOrPostpone(lastIndex uint64) {
 	}
 	changesMembership := false
 	for index := first; index <= lastIndex; index++ {
-		entry := r.log.getRecent(index)
+		entry := r.raft.GetUnappliedEntry(index)
 		r.postponed.byteCount += len(entry.Data)
 		changesMembership = changesMembership || isMembershipChange(entry)
 	}
@@ -67,7 +67,7 @@ func (r *Replica) ApplySoleVoterEntries() {
 		return
 	}
 	lastIndex := r.applied.Index
-	for lastIndex < r.log.last && !isMembershipChange(r.log.getRecent(lastIndex+1)) {
+	for lastIndex < r.log.last && !isMembershipChange(r.log.ListEntries(lastIndex + 1)[0]) {
 		lastIndex++
 	}
 	r.applyEntries(lastIndex)

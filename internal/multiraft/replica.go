@@ -175,6 +175,15 @@ func (r *Replica) Propose(data []byte) bool {
 	return true
 }
 
+// ProposeDeferrable is Propose for an entry that no request waits for. All replicas may delay its write by wal.MaxDeferral.
+func (r *Replica) ProposeDeferrable(data []byte) bool {
+	isAppended := r.Propose(data)
+	if isAppended {
+		r.deferrable = r.last
+	}
+	return isAppended
+}
+
 func (r *Replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true

@@ -39,6 +39,8 @@ type replicaState struct {
 	applied *wire.LogPosition
 	// last is the last entry, which may not be durable yet.
 	last recovery.EntryID
+	// deferrable is the last entry of ProposeDeferrable.
+	deferrable recovery.EntryID
 	// discardedEnd is as in recovery.View.
 	discardedEnd recovery.EntryID
 	// initialLastIndex is the end of the log when the replica was opened.
@@ -104,6 +106,12 @@ func (s *replicaState) AppliedPosition() *wire.LogPosition {
 
 // UnappliedCount returns the number of log entries that are not applied yet.
 func (s *replicaState) UnappliedCount() int { return int(s.last.Index - s.applied.Index) }
+
+// AppliedIndex returns the index of AppliedPosition.
+func (s *replicaState) AppliedIndex() uint64 { return s.applied.Index }
+
+// DurableIndex returns the index of the newest entry that this replica has synced. A leader may have applied later ones.
+func (s *replicaState) DurableIndex() uint64 { return s.log.last }
 
 // LastIndex returns the index of the newest entry, which may not be durable yet.
 func (s *replicaState) LastIndex() uint64 { return s.last.Index }

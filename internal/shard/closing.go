@@ -95,7 +95,9 @@ func (l *primaryLeader) appendClose(timestamp kv.Timestamp, earliestWallTime int
 	}
 	c.closed, c.closeTime, c.wallTime = timestamp, closeTime, wallTime
 	c.unusedCount++
+	start := l.entry.Len()
 	l.appendRecords().AddClose(timestamp, earliestWallTime, wallTime)
+	l.deferral.unawaitedBytes += l.entry.Len() - start
 	return wallTime
 }
 

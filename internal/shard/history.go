@@ -63,7 +63,7 @@ func (l *leader) AppendBarrier() (index uint64) {
 }
 
 // HasApplied implements changestream.BarrierLog.
-func (l *leader) HasApplied(index uint64) bool { return l.raft.AppliedPosition().Index >= index }
+func (l *leader) HasApplied(index uint64) bool { return l.raft.AppliedIndex() >= index }
 
 // receiveHistoryMismatch rolls a standby shard back to the history that it has in common with the primary (H4).
 func (l *standbyLeader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {

@@ -23,6 +23,8 @@ type leader struct {
 	isEntryUrgent bool
 	// hasUnproposedVotes means that entry has a yes vote.
 	hasUnproposedVotes bool
+	// isLastEntryDeferrable means that no request waits for the latest entry.
+	isLastEntryDeferrable bool
 	// proposalTime is when the latest entry was proposed.
 	proposalTime time.Duration
 	// mode is the newest Mode in the log or in entry.

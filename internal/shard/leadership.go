@@ -73,7 +73,7 @@ func (r *replica) flushAsLeader() {
 			r.shared.timers.setTimer(&r.flushTask, l.getVoteDeadline())
 		}
 	case !r.raft.CanPropose():
-	case !r.leader.proposeEntry():
+	case !r.leader.proposeEntry(r.isEntryAwaited()):
 		// The replica was removed from its group. Its votes are void.
 		r.SetLeading(false)
 	case r.primary != nil:

@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 // Records collect while an entry is in flight, so entries grow with the load. A further entry starts
@@ -20,9 +21,12 @@ const (
 // reads its cross-shard writes at once pays a further round of replication for only 1% of them.
 const undeferredCountPerWait = 100
 
-// deferral marks the start of a leader's entry that has only decisions for which nothing waits.
+// deferral tracks the records of a leader's entry for which no request waits.
 type deferral struct {
-	byteCount int
+	// unawaitedBytes is the size of the close records and of such decisions. An entry that has only those shares a later log sync.
+	unawaitedBytes int
+	// The first heldBytes of the entry are decisions that do not hold the cut back either. They are not proposed alone before deadline.
+	heldBytes int
 	deadline  time.Duration
 	// undeferredCount is the number of decisions until the next one may be deferred.
 	undeferredCount int
@@ -30,34 +34,46 @@ type deferral struct {
 
 // appendDecision lets the decision of t share the entry of the next vote or close record. No client waits for it.
 func (l *primaryLeader) appendDecision(t *transaction, commitTimestamp kv.Timestamp) {
-	d := &l.deferral
-	// An undecided vote at or below the closed timestamp holds the site's cut back, and the retry of an abort needs its locks.
-	isAwaited := t.vote <= l.closing.closed || commitTimestamp == 0 || t.request == nil || t.request.LockOwner != 0
-	mayDefer := !isAwaited && d.undeferredCount == 0 && l.entry.Len() == d.byteCount
-	if d.undeferredCount = max(d.undeferredCount-1, 0); l.entry.Len() == 0 {
+	d, start := &l.deferral, l.entry.Len()
+	l.appendRecords().AddDecision(t.id, commitTimestamp)
+	// The retry of an abort needs its locks.
+	isAwaited := d.undeferredCount > 0 || commitTimestamp == 0 || t.request == nil || t.request.LockOwner != 0
+	if d.undeferredCount = max(d.undeferredCount-1, 0); isAwaited {
+		return
+	}
+	if d.unawaitedBytes += l.entry.Len() - start; start == 0 {
 		d.deadline = l.env.Now() + timing.IdleCloseInterval
 	}
-	if l.appendRecords().AddDecision(t.id, commitTimestamp); mayDefer {
-		d.byteCount = l.entry.Len()
+	// An undecided vote at or below the closed timestamp holds the site's cut back.
+	if t.vote > l.closing.closed && start == d.heldBytes {
+		d.heldBytes = l.entry.Len()
 	}
 }
 
-func (l *primaryLeader) isEntryDeferred() bool {
-	return l.entry.Len() == l.deferral.byteCount && l.env.Now() < l.deferral.deadline && l.waiters.count == 0 && !l.isEntryUrgent
+// isEntryAwaited reports whether a request may wait for the unproposed records.
+func (l *leadership) isEntryAwaited() bool {
+	p := l.primary
+	return p == nil || p.entry.Len() > p.deferral.unawaitedBytes || p.waiters.count > 0 || p.isEntryUrgent
 }
 
 func (l *leadership) isProposalDue() bool {
-	return l.leader != nil && (l.primary == nil || !l.primary.isEntryDeferred()) && l.leader.isProposalDue()
-}
-
-func (l *leader) isProposalDue() bool {
-	if l.entry.Len() == 0 {
+	if l.leader == nil || l.leader.entry.Len() == 0 {
 		return false
 	}
+	if !l.isEntryAwaited() {
+		p := l.primary
+		isHeld := p.entry.Len() == p.deferral.heldBytes && p.env.Now() < p.deferral.deadline
+		return !isHeld && p.raft.UnappliedCount() == 0
+	}
+	return l.leader.isAwaitedEntryDue()
+}
+
+func (l *leader) isAwaitedEntryDue() bool {
 	depth := l.raft.UnappliedCount()
 	// Other records do not justify an entry of their own, because no client waits for them.
 	hasOverdueVotes := l.hasUnproposedVotes && l.env.Now() >= l.getVoteDeadline()
-	return depth == 0 || depth < maxPipelineDepth && (hasOverdueVotes || l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
+	isBehindDeferrable := depth == 1 && l.isLastEntryDeferrable
+	return depth == 0 || depth < maxPipelineDepth && (isBehindDeferrable || hasOverdueVotes || l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
 }
 
 // getVoteDeadline returns when votes stop waiting for the entries in flight.
@@ -66,18 +82,21 @@ func (l *leader) getVoteDeadline() time.Duration {
 }
 
 // proposeEntry requires that Raft accepts proposals. It returns false if the replica has been removed from its group.
-func (l *leader) proposeEntry() bool {
+func (l *leader) proposeEntry(isAwaited bool) bool {
 	l.isEntryUrgent, l.hasUnproposedVotes, l.proposalTime = false, false, l.env.Now()
+	if l.isLastEntryDeferrable = !isAwaited && l.site.Allows(version.V6); l.isLastEntryDeferrable {
+		return l.raft.ProposeDeferrable(l.entry.Finish(l.scratch))
+	}
 	return l.raft.Propose(l.entry.Finish(l.scratch))
 }
 
 // finishProposal follows a successful proposeEntry.
 func (l *primaryLeader) finishProposal() {
-	if d := &l.deferral; d.byteCount > 0 {
-		if d.byteCount = 0; l.waiters.count > 0 {
-			d.undeferredCount = undeferredCountPerWait
-		}
+	d := &l.deferral
+	if d.heldBytes > 0 && l.waiters.count > 0 {
+		d.undeferredCount = undeferredCountPerWait
 	}
+	d.unawaitedBytes, d.heldBytes = 0, 0
 	for _, t := range l.unproposed {
 		l.env.RecordStage(stagetime.Proposal, t.stageStart)
 		t.stageStart = l.proposalTime

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -69,4 +71,43 @@ func TestWaitForDeferredDecisionSuspendsDeferral(t *testing.T) {
 	c.prepareAndCommit("key", 0)
 	c.commit(newAdd("key", kv.Operand{Amount: 1, Maximum: 2}))
 	c.requireVote(c.requestVote(c.prepareAndCommit("other", 0)), committed, noFailure)
+}
+
+func newVersion6Cluster(t *testing.T) *testCluster {
+	c := newCluster(t, 1)
+	for _, site := range []*testSite{c.standby, c.primary} {
+		c.updateSite(site, func(state *wire.SiteState) { state.DeploymentVersion = uint32(version.V6) })
+	}
+	return c
+}
+
+func TestOnlyEntriesThatNoRequestWaitsForAreDeferrable(t *testing.T) {
+	c := newVersion6Cluster(t)
+	var isDeferrable []bool
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		if request, _ := message.(*wire.Raft); len(request.GetEntries()) > 0 {
+			isDeferrable = append(isDeferrable, request.IsDeferrable)
+		}
+		return false
+	}
+	c.prepareAndCommit("key", 0)
+	require.Equal(t, []bool{false, false}, isDeferrable, "the appends of a vote")
+	isDeferrable = nil
+	c.advance(timing.IdleCloseInterval)
+	require.Contains(t, isDeferrable, true)
+	require.NotContains(t, isDeferrable, false, "the appends of a decision and close records")
+}
+
+func TestVoteDoesNotWaitForDeferrableEntry(t *testing.T) {
+	c := newVersion6Cluster(t)
+	leader, isProposed := c.waitForLeader(c.primary), false
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		request, isRaft := message.(*wire.Raft)
+		isProposed = isProposed || isRaft && len(request.Entries) > 0
+		return isRaft && raftpb.MessageType(request.Type) == raftpb.MsgAppResp
+	}
+	c.waitUntil("a close record", timing.IdleCloseInterval+timing.TickInterval, func() bool { return isProposed })
+	isProposed = false
+	c.send(leader, c.newPrepare(newPut("key", "1")))
+	require.True(t, isProposed)
 }

@@ -25,6 +25,7 @@ type replica struct {
 	snapshots   snapshotSet
 	pins        pinServer
 	checkpoints checkpointer
+	syncedLimit syncedLimit
 	imports     importer
 	exports     exporter
 
@@ -117,7 +118,7 @@ func (r *replica) restartHistory() {
 	r.exports.refillPin.release()
 	// A snapshot on the new timeline can move to disk only if a mark precedes it.
 	r.state.AddMark(r.raft.AppliedPosition())
-	r.applied.waiters = nil
+	r.applied.waiters, r.syncedLimit = nil, syncedLimit{}
 	// A leader's timestamps and streams belong to one timeline.
 	r.SetLeading(r.leader != nil)
 }
@@ -224,7 +225,8 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 		r.history.record(now, r.state.Applied())
 		r.checkpoints.releaseLog()
 	}
-	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
+	syncedLimit := r.syncedLimit.update(r.raft.AppliedIndex(), r.raft.DurableIndex(), r.state.Applied())
+	timestamp, found := r.state.AdvanceCheckpointLimit(min(r.getCheckpointLimit(), syncedLimit), now)
 	return timestamp, found && r.imports.catchUp == nil && r.checkpoints.isDue()
 }
 

@@ -44,8 +44,10 @@ type Raft struct {
 	// A heartbeat's response says that its sender is not ready to lead.
 	DeclinesLeadership bool `protobuf:"varint,14,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
 	// In that response: the peak of the sender's Load.percent, and its Load.queue_delay_us.
-	LoadPercent   uint32 `protobuf:"varint,15,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
-	QueueDelayUs  uint32 `protobuf:"varint,30,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
+	LoadPercent  uint32 `protobuf:"varint,15,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
+	QueueDelayUs uint32 `protobuf:"varint,30,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
+	// In an append: no request waits for the entries, so their write may wait for another one.
+	IsDeferrable  bool `protobuf:"varint,16,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *Raft) GetQueueDelayUs() uint32 {
 		return x.QueueDelayUs
 	}
 	return 0
+}
+
+func (x *Raft) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -1233,7 +1242,7 @@ var File_internal_base_wire_raft_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/raft.proto\x12\rplimsoll.wire\"\xdf\x03\n" +
+	"\x1dinternal/base/wire/raft.proto\x12\rplimsoll.wire\"\x84\x04\n" +
 	"\x04Raft\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -1252,7 +1261,8 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\x11offers_leadership\x18\r \x01(\bR\x10offersLeadership\x12/\n" +
 	"\x13declines_leadership\x18\x0e \x01(\bR\x12declinesLeadership\x12!\n" +
 	"\fload_percent\x18\x0f \x01(\rR\vloadPercent\x12$\n" +
-	"\x0equeue_delay_us\x18\x1e \x01(\rR\fqueueDelayUs\"G\n" +
+	"\x0equeue_delay_us\x18\x1e \x01(\rR\fqueueDelayUs\x12#\n" +
+	"\ris_deferrable\x18\x10 \x01(\bR\fisDeferrable\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +

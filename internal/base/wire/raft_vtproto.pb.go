@@ -39,6 +39,7 @@ func (m *Raft) CloneVT() *Raft {
 	r.DeclinesLeadership = m.DeclinesLeadership
 	r.LoadPercent = m.LoadPercent
 	r.QueueDelayUs = m.QueueDelayUs
+	r.IsDeferrable = m.IsDeferrable
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -401,6 +402,18 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.IsDeferrable {
+		i--
+		if m.IsDeferrable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LoadPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoadPercent))
@@ -1450,6 +1463,9 @@ func (m *Raft) SizeVT() (n int) {
 	if m.LoadPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoadPercent))
 	}
+	if m.IsDeferrable {
+		n += 3
+	}
 	if m.QueueDelayUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayUs))
 	}
@@ -2132,6 +2148,26 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
@@ -4563,6 +4599,26 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferrable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferrable = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)

@@ -27,7 +27,7 @@ type entryLog struct {
 	// The entries up to durable are those of storage, and pending has the rest. Those up to taken are in a Write.
 	durable, taken, lastIndex uint64
 	lastTerm                  uint64
-	// applied <= released <= min(committed, durable). released is the last result of Node.TakeCommitted.
+	// applied <= released <= committed. released is the last result of Node.TakeCommitted.
 	committed, released, applied uint64
 	// truncationCount is how often entries have been replaced.
 	truncationCount uint64
@@ -41,8 +41,6 @@ func newEntryLog(storage Storage, committed, applied uint64) entryLog {
 	lastTerm, _ := storage.Term(last)
 	return entryLog{durable: last, taken: last, lastIndex: last, lastTerm: lastTerm, committed: committed, released: applied, applied: applied, storage: storage}
 }
-
-func (l *entryLog) getAppliableIndex() uint64 { return min(l.committed, l.durable) }
 
 // findTerm returns false if index is beyond the log, or no longer retained.
 func (l *entryLog) findTerm(index uint64) (uint64, bool) {

@@ -23,7 +23,7 @@ func (n *Node) getHardState() wal.HardState {
 // HasOutput reports whether TakeWrite, TakeMessages or TakeCommitted has anything new.
 func (n *Node) HasOutput() bool {
 	return len(n.messages)+len(n.responses) > 0 || n.log.taken < n.log.lastIndex || n.getHardState() != n.takenState ||
-		n.log.released < n.log.getAppliableIndex()
+		n.log.released < n.getAppliableIndex()
 }
 
 // TakeWrite returns the current state, and the entries and responses since the last call.
@@ -43,10 +43,30 @@ func (n *Node) TakeMessages(send func(*wire.Raft)) {
 	n.messages = n.messages[:0]
 }
 
-// TakeCommitted returns the last entry that is both committed and durable. RecordApplied must follow its application.
+// AllowUnsyncedApplies lets a leader apply the entries that a majority has synced without it, or ends that.
+func (n *Node) AllowUnsyncedApplies(isAllowed bool) { n.allowsUnsyncedApplies = isAllowed }
+
+func (n *Node) getAppliableIndex() uint64 {
+	// A restart takes the membership and the terms of the applied entries from the log.
+	if n.allowsUnsyncedApplies && n.isLeader() && n.log.durable >= max(n.firstOwnIndex, n.membershipIndex) {
+		return n.log.committed
+	}
+	return min(n.log.committed, n.log.durable)
+}
+
+// TakeCommitted returns the last entry that may be applied. RecordApplied must follow its application.
 func (n *Node) TakeCommitted() uint64 {
-	n.log.released = n.log.getAppliableIndex()
+	n.log.released = max(n.log.released, n.getAppliableIndex())
 	return n.log.released
+}
+
+// GetUnappliedEntry returns the entry at index, which must be in the log and not applied.
+func (n *Node) GetUnappliedEntry(index uint64) wal.Entry {
+	stored, pending := n.log.listEntries(index)
+	if len(stored) > 0 {
+		return stored[0]
+	}
+	return pending[0]
 }
 
 // RecordApplied declares that the entries up to index have been applied.

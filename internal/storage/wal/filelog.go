@@ -169,8 +169,11 @@ func (l *FileLog) Append(batch Batch, done func()) {
 	if l.failure == nil && !l.isClosed {
 		l.failure = l.queue.Push(batch, done)
 	}
+	isWriterBusy := len(l.queue.GetRequests()) > 1 && l.failure == nil
 	l.queueMutex.Unlock()
-	wakeup.Notify(l.writerSignal)
+	if !batch.IsDeferrable || !isWriterBusy {
+		wakeup.Notify(l.writerSignal)
+	}
 }
 
 // Release implements Log.

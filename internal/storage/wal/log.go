@@ -44,7 +44,12 @@ type Reset struct {
 type Batch struct {
 	Updates  []Update
 	Metadata []Metadata
+	// IsDeferrable lets the batch wait up to MaxDeferral for one that is not, and share its sync.
+	IsDeferrable bool
 }
+
+// MaxDeferral covers the time in which the periodic entries of a node and its peers arrive.
+const MaxDeferral = 2 * time.Millisecond
 
 // Metadata is a small node-level value. The last write of a Key wins and survives
 // segment deletion. A nil Value deletes the Key.

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
@@ -30,6 +31,10 @@ type writer struct {
 	requests     []Request
 	body         []byte
 	entryOffsets []int
+
+	// deferralEnd is zero unless deferrable batches are waiting.
+	deferralEnd   time.Time
+	deferralTimer *time.Timer
 }
 
 // run writes until the log is closed or fails. Only this goroutine reports a
@@ -53,6 +58,7 @@ func (w *writer) writeUntilClosed() error {
 		switch {
 		case err != nil:
 			return err
+		case !isClosed && w.maybeDefer():
 		case len(w.requests) > 0:
 			start := time.Now()
 			if err := w.commitRequests(); err != nil {
@@ -68,6 +74,28 @@ func (w *writer) writeUntilClosed() error {
 			<-w.log.writerSignal
 		}
 	}
+}
+
+// maybeDefer waits for a further batch and returns true, if all of w.requests are deferrable and have not waited for MaxDeferral.
+func (w *writer) maybeDefer() bool {
+	isDeferrable := len(w.requests) > 0 && !slices.ContainsFunc(w.requests, func(request Request) bool { return !request.Batch.IsDeferrable })
+	if isDeferrable && w.deferralEnd.IsZero() {
+		w.deferralEnd = time.Now().Add(MaxDeferral)
+	}
+	if !isDeferrable || time.Until(w.deferralEnd) <= 0 {
+		w.deferralEnd = time.Time{}
+		return false
+	}
+	if w.deferralTimer == nil {
+		w.deferralTimer = time.NewTimer(MaxDeferral)
+	}
+	w.deferralTimer.Reset(time.Until(w.deferralEnd))
+	defer w.deferralTimer.Stop()
+	select {
+	case <-w.log.writerSignal:
+	case <-w.deferralTimer.C:
+	}
+	return true
 }
 
 // takeRequests copies the oldest requests to w.requests. They stay queued until

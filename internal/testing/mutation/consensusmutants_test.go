@@ -7,6 +7,21 @@ const libraryComparison = "TestNodeMatchesLibraryOnRandomSchedules"
 // consensusMutants each break a rule of Raft's log replication, or of quiescent replicas.
 var consensusMutants = []mutant{
 	{
+		name: "S2 a leader's tables get ahead of its log", test: "TestTablesOfLeaderWithStalledLogStayBehindThatLog",
+		original:    `if appliedIndex <= durableIndex {`,
+		replacement: `if true {`,
+	},
+	{
+		name: "S4 a leader with a stalled log commits without end", test: "TestLeaderWithStalledLogAppliesWhatBothFollowersHaveForALimitedTime",
+		original:    `&& !isWriteOverdue`,
+		replacement: `&& (!isWriteOverdue || true)`,
+	},
+	{
+		name: "P1 a leader applies uncommitted entries", test: "TestLeaderWithStalledLogAppliesNothingThatOnlyOneFollowerHas",
+		original:    `n.membershipIndex) { return n.log.committed`,
+		replacement: `n.membershipIndex) { return n.log.lastIndex`,
+	},
+	{
 		name: "H11 a quiescent replica ignores the failure detector", test: "TestLatePeersEndTheRenewalsOfAQuiescentReplicaAtOnce",
 		original:    `h.site.Liveness = liveness h.site.requestSweep()`,
 		replacement: `h.site.Liveness = liveness`,

@@ -527,7 +527,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "H3 a leader uses a token without a commit", test: "TestLeaderOfALostHistoryNeitherAnswersAChallengeNorShips",
-		original:    `return l.raft.AppliedPosition().Index >= index`,
+		original:    `return l.raft.AppliedIndex() >= index`,
 		replacement: `return true`,
 	},
 	{

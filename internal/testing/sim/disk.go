@@ -52,8 +52,11 @@ func (d *disk) Append(batch wal.Batch, done func()) {
 			d.queuedBytes += len(entry.Data)
 		}
 	}
-	d.Log.Append(batch, done)
-	d.startSync()
+	if d.Log.Append(batch, done); batch.IsDeferrable {
+		d.machine.sim.schedule(wal.MaxDeferral, d.startSync)
+	} else {
+		d.startSync()
+	}
 }
 
 // GetStats implements wal.Log.
@@ -69,7 +72,7 @@ func (d *disk) GetStats() wal.Stats {
 // startSync makes the batches that are queued now durable later.
 func (d *disk) startSync() {
 	count := d.PendingCount()
-	if d.isSyncing || count == 0 {
+	if d.isSyncing || d.isDetached || count == 0 {
 		return
 	}
 	d.isSyncing, d.syncStartTime = true, d.machine.sim.now
