@@ -34,8 +34,8 @@ type leaderState struct {
 	isShedding bool
 	// heartbeatDelay is by how much the last heartbeat was late, and sheddingTime the earliest time of a transfer to the sheddingTarget.
 	heartbeatDelay, sheddingTime time.Duration
-	// previousApplied is the applied index at the previous heartbeat.
-	previousApplied uint64
+	// previousApplied is the applied index at the previous heartbeat, and olderApplied at the one before.
+	previousApplied, olderApplied uint64
 	// membershipIndex is the index of the last membership change proposed.
 	membershipIndex uint64
 	// unplacedIndex is the position of selectUnplacedNodes in its rotation.
@@ -62,7 +62,7 @@ func (s *Supervisor) maybeSkipHeartbeat(intervalScale int) bool {
 	followers := s.members.followers.synchronized
 	isOffered := func(follower synchronizedFollower) bool { return s.members.offersLeadershipTo(follower.id) }
 	s.leader.skippedHeartbeatCount++
-	if s.leader.skippedHeartbeatCount < intervalScale && s.applied.Index > s.leader.previousApplied && s.CanPropose() &&
+	if s.leader.skippedHeartbeatCount < intervalScale && s.applied.Index > s.leader.olderApplied && s.CanPropose() &&
 		len(followers) == len(s.applied.Voters)-1 && len(s.applied.Learners) == 0 && s.members.announcement.previous == nil && !slices.ContainsFunc(followers, isOffered) {
 		return true
 	}
@@ -104,7 +104,7 @@ func (s *Supervisor) updateSynchronized() {
 		}
 	}
 	s.members.followers.recordHeartbeat(s.env.Now(), caughtUp)
-	s.leader.previousApplied = s.applied.Index
+	s.leader.olderApplied, s.leader.previousApplied = s.leader.previousApplied, s.applied.Index
 	if len(s.members.followers.synchronized) == len(followers) {
 		s.log.loaded = nil
 	}

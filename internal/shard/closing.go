@@ -50,6 +50,12 @@ func (l *leadership) requestClose(timestamp kv.Timestamp) {
 	}
 }
 
+// awaitClose is requestClose, and ends the quiescence of any replica's worker.
+func (r *replica) awaitClose(timestamp kv.Timestamp) {
+	r.shared.quiescence.lastActivity = r.env.Now()
+	r.requestClose(timestamp)
+}
+
 // isPaused reports whether the leader closes timestamps only for the requests that wait for one.
 func (c *closingState) isPaused() bool { return c.unusedCount >= maxUnusedCloseCount }
 

@@ -41,6 +41,8 @@ func (s *epochSource) maybeRequestEpoch() {
 	now, interval := s.env.Now(), timing.IdleCloseInterval
 	if now-s.lastActivity < timing.WriteActivityTimeout {
 		interval = timing.ActiveCloseInterval * time.Duration(s.site.intervalScale)
+	} else if s.site.isQuiescent {
+		interval = timing.QuiescentCloseInterval
 	}
 	// The workers of a node ask one tick ahead, so that they share one fetch and their log syncs.
 	if due := (now + timing.TickInterval).Truncate(interval); s.site.GetMode().GetRole().IsPrimary() && due > s.lastClose {

@@ -19,5 +19,8 @@ func computeIntervalScale(leaderCount int) int {
 
 func (w *Worker) updateIntervalScale() {
 	w.site.intervalScale = max(computeIntervalScale(len(w.replicas.listLeaders())), w.config.MinIntervalScale)
+	if w.site.isQuiescent {
+		w.site.intervalScale = timing.MaxIntervalScale
+	}
 	w.host.SetIntervalScale(w.site.intervalScale)
 }

@@ -23,6 +23,8 @@ type maintenanceSchedule struct {
 // expedite makes the next run follow at the unscaled interval.
 func (s *maintenanceSchedule) expedite() { s.nextSteadyRun = 0 }
 
+func (s *maintenanceSchedule) isExpedited() bool { return s.nextSteadyRun == 0 }
+
 func (w *Worker) maybeRunMaintenance() {
 	s, now := &w.maintenance, w.env.Now()
 	if now < s.nextCheck {

@@ -62,12 +62,12 @@ func newReplica(shared *resources, shard kv.ShardID, store *storage.Store, state
 		localShard: local, loads: &r.loads, scans: scanBatcher{localShard: local, queues: &shared.scanQueues},
 		responder: &shared.responder, slowReads: shared.slowReads, sizeHints: shared.sizeHints,
 	}
-	r.applied = appliedQueue{env: env, getApplied: state.Applied, requestClose: r.requestClose}
+	r.applied = appliedQueue{env: env, getApplied: state.Applied, requestClose: r.awaitClose}
 	r.snapshots = snapshotSet{localShard: local, table: &shared.pins.pinTable}
 	r.pins = pinServer{localShard: local, pins: &shared.pins, snapshots: &r.snapshots, applied: &r.applied, responder: &shared.responder}
 	r.checkpoints = checkpointer{localShard: local, budgets: &shared.budgets, stats: stats, snapshots: &r.snapshots}
 	r.imports = importer{localShard: local, pacers: &shared.pacers, stats: stats}
-	r.exports = exporter{localShard: local, checkpoints: &r.checkpoints, requestClose: r.requestClose, recordRefill: r.recordRefill}
+	r.exports = exporter{localShard: local, checkpoints: &r.checkpoints, requestClose: r.awaitClose, recordRefill: r.recordRefill}
 	return r
 }
 

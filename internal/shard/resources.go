@@ -25,6 +25,7 @@ type resources struct {
 	// hasFollowerWork makes the next tick visit all replicas, and not only the leaders.
 	hasFollowerWork bool
 	maintenance     maintenanceSchedule
+	quiescence      quiescence
 
 	epochs    epochSource
 	reporter  reporter

@@ -42,6 +42,7 @@ func newShipper(local *localShard, log *leader) shipper {
 func (s *shipper) tickStream() {
 	sent, _ := s.sender.GetPosition()
 	s.sender.SetLimit(s.recorder.getStreamLimit(sent))
+	s.sender.SetQuiescent(s.site.isQuiescent)
 	s.sendBatches()
 	sent, isSubscribed := s.sender.GetPosition()
 	s.recorder.updateWindow(sent, isSubscribed && sent >= s.state.CheckpointTimestamp())

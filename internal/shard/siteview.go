@@ -12,6 +12,8 @@ import (
 type siteView struct {
 	// intervalScale is the result of computeIntervalScale for the worker.
 	intervalScale int
+	// isQuiescent is set by Worker.updateQuiescence.
+	isQuiescent bool
 	*wire.SiteState
 	self     kv.NodeID
 	progress *wire.SiteProgress

@@ -154,6 +154,9 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.SiteState:
 		w.setSiteState(message)
 	case *wire.SiteProgress:
+		if message.LastCommit != w.site.progress.LastCommit {
+			w.quiescence.lastActivity = w.env.Now()
+		}
 		w.site.progress, w.isApplyDue = message, w.isApplyDue || message.Cut != w.site.progress.Cut
 	case *wire.Liveness:
 		w.setLiveness(message)
@@ -181,6 +184,7 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.DiffResponse:
 		w.replicas.receiveDiffResponse(from, message)
 	case *wire.ChangeBatch:
+		w.quiescence.recordBatch(message, w.env.Now())
 		w.outageLogs.ReceiveBatch(from, message)
 		w.replicas.receive(from, message)
 	case *wire.OutageLogRequest:
@@ -231,6 +235,7 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 
 // Tick implements actor.Actor.
 func (w *Worker) Tick() {
+	w.updateQuiescence()
 	if w.host.Tick(); !w.host.HasSkippedTick() {
 		w.tickReplicas()
 	}

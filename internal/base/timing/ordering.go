@@ -79,7 +79,9 @@ const (
 	// Without traffic, the lag measurement and the close records share one epoch fetch.
 	_ = nonNegative(IdleFetchInterval-IdleCloseInterval) + nonNegative(IdleCloseInterval-IdleFetchInterval)
 	// A shard without writes does not count as a backlog.
-	_ = nonNegative(BacklogAge - (IdleCloseInterval + WatermarkReportInterval))
+	_ = nonNegative(BacklogAge - (max(IdleCloseInterval, QuiescentCloseInterval) + WatermarkReportInterval))
+	// A quiescent standby counts as caught up, and a switchover need not wait.
+	_ = nonNegative(min(MinCaughtUpLag, PreferredSwitchoverLag) - 2*QuiescentCloseInterval)
 	// A checkpoint finds a recent mark, and a smaller delta waits longer.
 	_ = nonNegative(CheckpointInterval - MarkInterval)
 	_ = nonNegative(SmallDeltaCheckpointInterval - CheckpointInterval)

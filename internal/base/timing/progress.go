@@ -9,6 +9,9 @@ const (
 	ActiveCloseInterval  = 20 * time.Millisecond
 	IdleCloseInterval    = 80 * time.Millisecond
 	WriteActivityTimeout = time.Second
+	// QuiescentCloseInterval applies once the whole site has had no commit for QuiescenceTimeout. It adds to the measured lag.
+	QuiescentCloseInterval = 200 * time.Millisecond
+	QuiescenceTimeout      = 10 * time.Second
 	// ReportRepeatInterval repeats an unchanged report, because it can be lost.
 	ReportRepeatInterval = 200 * time.Millisecond
 

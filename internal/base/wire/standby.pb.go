@@ -36,6 +36,8 @@ type ChangeBatch struct {
 	Commits []byte `protobuf:"bytes,6,opt,name=commits,proto3" json:"commits,omitempty"`
 	// In place of a batch: the primary no longer retains the commits above after.
 	Truncated bool `protobuf:"varint,7,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// The sender's site has long had no commit, so the next batch may follow only after the quiescent close interval.
+	IsQuiescent bool `protobuf:"varint,340,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
 	// Covers after too. The first release does not send it.
 	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	// Derived from StreamAck.stream_id, and never zero. The first release does not send it.
@@ -147,6 +149,13 @@ func (x *ChangeBatch) GetCommits() []byte {
 func (x *ChangeBatch) GetTruncated() bool {
 	if x != nil {
 		return x.Truncated
+	}
+	return false
+}
+
+func (x *ChangeBatch) GetIsQuiescent() bool {
+	if x != nil {
+		return x.IsQuiescent
 	}
 	return false
 }
@@ -931,7 +940,7 @@ var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xc7\x06\n" +
+	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xeb\x06\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -940,7 +949,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12,\n" +
 	"\x12earliest_wall_time\x18\b \x01(\x03R\x10earliestWallTime\x12\x18\n" +
 	"\acommits\x18\x06 \x01(\fR\acommits\x12\x1c\n" +
-	"\ttruncated\x18\a \x01(\bR\ttruncated\x120\n" +
+	"\ttruncated\x18\a \x01(\bR\ttruncated\x12\"\n" +
+	"\fis_quiescent\x18\xd4\x02 \x01(\bR\visQuiescent\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12\x1d\n" +
 	"\n" +
 	"stream_tag\x18\x0f \x01(\rR\tstreamTag\x12#\n" +

@@ -32,6 +32,7 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.WallTime = m.WallTime
 	r.EarliestWallTime = m.EarliestWallTime
 	r.Truncated = m.Truncated
+	r.IsQuiescent = m.IsQuiescent
 	r.History = m.History.CloneVT()
 	r.StreamTag = m.StreamTag
 	r.FencingToken = m.FencingToken
@@ -293,6 +294,18 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1d
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.IsQuiescent {
+		i--
+		if m.IsQuiescent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.OmittedDigestTerms) > 0 {
 		for iNdEx := len(m.OmittedDigestTerms) - 1; iNdEx >= 0; iNdEx-- {
@@ -1192,6 +1205,9 @@ func (m *ChangeBatch) SizeVT() (n int) {
 	if len(m.OmittedDigestTerms) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OmittedDigestTerms)*8)) + len(m.OmittedDigestTerms)*8
 	}
+	if m.IsQuiescent {
+		n += 3
+	}
 	if m.CheckedUpTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckedUpTo))
 	}
@@ -2049,6 +2065,26 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmittedDigestTerms", wireType)
 			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuiescent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuiescent = bool(v != 0)
 		case 470:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckedUpTo", wireType)
@@ -4085,6 +4121,26 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmittedDigestTerms", wireType)
 			}
+		case 340:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuiescent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuiescent = bool(v != 0)
 		case 470:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckedUpTo", wireType)

@@ -61,6 +61,7 @@ type Receiver struct {
 	lastCommitsEnd kv.Timestamp
 
 	lastBatch, nextAck time.Duration
+	isSourceQuiescent  bool
 	// Until deferredAckTime, an acknowledgment is due only if it matters to the sender. unacknowledgedBytes have arrived since the last.
 	deferredAckTime     time.Duration
 	unacknowledgedBytes int
@@ -90,7 +91,7 @@ func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) (accepted []*
 	if r.unacknowledgedBytes += len(batch.Commits); from != r.source || r.unacknowledgedBytes >= maxDeferredAckBytes {
 		r.deferredAckTime = 0
 	}
-	r.source, r.lastBatch = from, r.env.Now()
+	r.source, r.lastBatch, r.isSourceQuiescent = from, r.env.Now(), batch.IsQuiescent
 	if r.token.maybeSwap(batch, r.accepted); !r.token.isHeldBy(batch) {
 		return nil
 	}
@@ -253,7 +254,12 @@ func (r *Receiver) SetVersion(deployment version.Deployment) {
 }
 
 // SetIntervalScale lengthens the interval between the acknowledgments of a stream with few commits.
-func (r *Receiver) SetIntervalScale(scale int) { r.intervalScale = scale }
+func (r *Receiver) SetIntervalScale(scale int) {
+	if scale < r.intervalScale {
+		r.deferredAckTime = 0
+	}
+	r.intervalScale = scale
+}
 
 // GetSource returns the primary node that sent last, or zero.
 func (r *Receiver) GetSource() kv.NodeID { return r.source }
@@ -276,7 +282,11 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 		r.restart()
 	}
 	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
-	isSourceSilent := r.source == 0 || now-r.lastBatch >= max(timing.SourceSearchTimeout, searchTime)
+	silenceTimeout := max(timing.SourceSearchTimeout, searchTime)
+	if r.isSourceQuiescent {
+		silenceTimeout += timing.QuiescentCloseInterval
+	}
+	isSourceSilent := r.source == 0 || now-r.lastBatch >= silenceTimeout
 	if hasNewToken := r.token.updateAnnounced(log); !hasNewToken && (now < r.nextAck || now < r.deferredAckTime && !isSourceSilent) {
 		return
 	}

@@ -88,6 +88,7 @@ type Sender struct {
 	// slowStartBytes bounds inflightBytes, as window does.
 	slowStartBytes int
 	lastTick       time.Duration
+	isQuiescent    bool
 }
 
 type inflightBatch struct {
@@ -107,6 +108,9 @@ func (s *Sender) SetDigestSource(computeDigest func(kv.Timestamp) uint64) {
 
 // SetLimit keeps all later batches at or below limit.
 func (s *Sender) SetLimit(limit kv.Timestamp) { s.limit = limit }
+
+// SetQuiescent sets wire.ChangeBatch.IsQuiescent of the later batches without commits.
+func (s *Sender) SetQuiescent(isQuiescent bool) { s.isQuiescent = isQuiescent }
 
 // ReceiveAck starts, restarts or advances the stream.
 func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
@@ -255,6 +259,7 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 		After: uint64(s.sent), UpTo: uint64(upTo), IsFull: upTo < min(s.source.ResolvedTimestamp(), s.limit),
 		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo, s.commitHashes...),
 	}
+	batch.IsQuiescent = s.isQuiescent && len(s.buffer) == 0
 	s.addSamples(batch)
 	if s.computeDigest != nil {
 		batch.AfterDigest, batch.UpToDigest = s.computeDigest(s.sent), s.computeDigest(upTo)

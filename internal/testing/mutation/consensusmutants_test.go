@@ -7,6 +7,11 @@ const libraryComparison = "TestNodeMatchesLibraryOnRandomSchedules"
 // consensusMutants each break a rule of Raft's log replication, or of quiescent replicas.
 var consensusMutants = []mutant{
 	{
+		name: "P6 a quiescent worker ignores other shards' commits", test: "TestSiteWithoutCommitsIsQuiescentUntilAnyShardHasOne",
+		original:    `if message.LastCommit != w.site.progress.LastCommit {`,
+		replacement: `if false {`,
+	},
+	{
 		name: "S2 a leader's tables get ahead of its log", test: "TestTablesOfLeaderWithStalledLogStayBehindThatLog",
 		original:    `if appliedIndex <= durableIndex {`,
 		replacement: `if true {`,

@@ -1,0 +1,56 @@
+# The fixed cost of a shard
+
+## Problem
+
+At the peak on six machines, 60% of the primaries' CPU did not depend on the load. They used 7.5 cores and wrote 120 MB/s at 1,500 commits/s.
+With 1,024 shards, a site saturated at 46% of the rate with 64. [Replication outside the library](replication-core.md) is one part of the answer, and this entry has the rest.
+
+Profiles of real nodes showed three different regimes:
+
+| Regime | What costs |
+|---|---|
+| Many shards | Visits to replicas whose state has left the CPU cache. Ticks and maintenance were 21% of a saturated primary, and every close record is a visit on three replicas, a batch, a standby's entry and three reports. |
+| Light load | Wake-ups and system calls, with 46% in the kernel. Of a node's 5,500 socket writes per second, 3,300 were Raft's, and each entry is a log sync on three nodes. |
+| No load | The same, for the close records and the messages that follow from them, and for the ticks. |
+
+## Closing outside the log
+
+One close record per node, in place of one per quiet shard, was considered again and not built.
+
+- A standby's shard would be ahead of the primary's log, which is the evidence of a lost history (H2). Incarnations, checkpoint marks, digests (H12), commit times and T2 for a new leader all take the closed timestamp from the log. Each would need a second source.
+- It would help only shards without votes. At 1,500 commits/s each of 64 shards has 44 votes per second, and at 20,000 each of 1,024 has 37.
+- The close records of a node already share one fetch, one packet per peer and one sync.
+
+## Changes
+
+| Change | Why |
+|---|---|
+| A replica with a live leader is ticked once per heartbeat interval | Its other ticks only renewed the history lease, which it now does lazily and with the same result (H11). |
+| A worker ticks only its leaders, and scans backlogs only on a standby | Each progress update scanned all replicas. |
+| The interval scale applies to maintenance while nothing waits for it | It was 9% of a saturated primary with 1,024 shards. |
+| An epoch fetch visits only the leaders with direct reads, and a batch of events only the expired proposal timers | They were 4% and 1.4% with 1,024 shards. |
+| A commit decision waits for the shard's next entry at every interval scale | It was an entry of its own for 35% of the transactions. A request that has to wait for one suspends that for 100 decisions. |
+| An entry without votes waits up to 2 ms for another sync, on all replicas | The close records of a node and its peers were one sync each. |
+| A site without a commit for 10 s is quiescent | See below. |
+
+## Quiescence
+
+An [idle mode](idle-sites.md) was removed before, because it gave six things a second timing in 14 files. This one reuses the interval scale, and adds one interval: close records are 200 ms apart.
+It needs no new message. `SiteProgress.LastCommit` already tells every worker of a commit, and a flag in the change batches tells the standby.
+
+An interval of 400 ms would save about a third more with 1,024 shards (estimated). But silence counts as lag, and the reading would then exceed what a switchover and a resumed lag limit wait for.
+
+## A leader's own sync
+
+Raft commits an entry that both followers have synced, but the leader applied it only after its own sync. It now applies at once. The commit is on a majority either way, and followers could always apply it.
+The restart checks compare durable logs and are unaffected, with one exception: tables ahead of the log are the evidence of a directory that was copied while its node ran. So a checkpoint stays below what the leader's own log has resolved (S2).
+Membership changes and the control group still wait, and so does a leader whose write is 1 s old, which bounds its memory until it has drained.
+
+## Not built
+
+| Option | Verdict |
+|---|---|
+| One message with the appends of all groups | They already share a frame, a socket write, a lock and a log batch. Decoding them one by one is 1.1% of the CPU with 1,024 shards. |
+| Proposals on a fixed schedule | [No gain before](per-shard-costs.md), and an entry is now cheaper. A saturated worker's batches are long by themselves. |
+| An interval scale of 8 | A leader dates its votes by a close record at least every 100 ms, so shards with votes would ship and report as often as now. |
+| Sending an entry to one follower at once, and to the other later | It saves a third of the syncs at light load, but a commit then waits for a chosen follower and not for the faster one. |
