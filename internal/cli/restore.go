@@ -43,6 +43,7 @@ failover, run it again: it resumes.` + locationHelp,
 	}
 	command.Flags().Var(pointFlag{&options.To}, "to", "restore a continuous backup to this RFC 3339 time or timestamp:N@TIME (default: the latest)")
 	command.Flags().BoolVar(&options.IncludesLostCommits, "include-lost-commits", false, "permit a state with commits that a promotion or restored disks have lost since")
+	command.Flags().BoolVar(&options.OverwritesLaterWrites, "overwrite", false, "resume although clients have written since the interruption")
 	command.Flags().Var(&options.Part, "part", "load only part I of N; after all parts, run the command without --part")
 	addJobFlags(command)
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only verify all files of the backup, or those that --to needs; needs no deployment")

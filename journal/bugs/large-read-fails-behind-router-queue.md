@@ -8,7 +8,7 @@
 
 **Fix.** For 10 s after a slow download has made progress, the Go client tolerates 10 s of silence.
 
-**Open** in Python, which sees no partial message, and whose ping timeout is fixed when a channel opens. A timeout that grows with each such failure was not tried.
+**Open** in Python, which sees no partial message, and whose ping timeout is fixed when a channel opens. A timeout that doubles with each such failure was rejected on paper: a queue of 6 s takes three failures, and by then the ID of the upload has expired.
 
 **Cost.** A node that dies during a slow download is noticed after 10 s.
 

@@ -47,40 +47,37 @@ func (c *Connection) FindPossibleRepeat(ctx context.Context, openClient func(con
 		return "", err
 	}
 	defer db.Close()
-	return findClientCommit(ctx, db, client.Timestamp(earliest.fork))
+	return FindClientCommit(ctx, db, client.Timestamp(earliest.fork), "the fork", kv.ReconciliationKeyPrefix)
 }
 
-// findClientCommit is FindPossibleRepeat for the live history above fork.
-func findClientCommit(ctx context.Context, db *client.Client, fork client.Timestamp) (string, error) {
-	const unknownHistory = "the change history does not reach back to the fork, so a client may have committed since"
-	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Unconfirmed: true, Label: "reconcile apply"})
+// FindClientCommit returns "" if no client has committed above after, which event names. Otherwise it describes such a commit,
+// or why there may be one. A transaction that writes under ownPrefix is the caller's, such as an applied entry with its mark.
+func FindClientCommit(ctx context.Context, db *client.Client, after client.Timestamp, event, ownPrefix string) (string, error) {
+	unknownHistory := fmt.Sprintf("the change history does not reach back to %s, so a client may have committed since", event)
+	isUserKey := func(mutation client.Mutation) bool { return !kv.IsSystemKey(mutation.Key) }
+	isOwnKey := func(mutation client.Mutation) bool { return bytes.HasPrefix(mutation.Key, []byte(ownPrefix)) }
+	isClientCommit := func(transaction client.Transaction) bool {
+		return slices.ContainsFunc(transaction.Mutations, isUserKey) && !slices.ContainsFunc(transaction.Mutations, isOwnKey)
+	}
+	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Unconfirmed: true, Label: "search for commits"})
 	if err != nil {
 		return "", err
 	}
 	_ = snapshot.Close() // The pin also expires.
 	end := snapshot.ReadPoint()
-	if fork >= end.Timestamp {
+	if after >= end.Timestamp {
 		return unknownHistory, nil
 	}
-	start := client.ReadPoint{Timeline: end.Timeline, Timestamp: max(fork, 1)}
+	start := client.ReadPoint{Timeline: end.Timeline, Timestamp: max(after, 1)}
 	for batch, err := range db.Watch(ctx, client.WatchOptions{After: start, EndTimestamp: end.Timestamp, Unconfirmed: true, IncludeSystemKeys: true}) {
 		if errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, client.ErrHistoryDiverged) {
 			return unknownHistory, nil
 		} else if err != nil {
-			return "", fmt.Errorf("read the commits since the fork: %w", err)
+			return "", fmt.Errorf("read the commits since %s: %w", event, err)
 		}
 		if index := slices.IndexFunc(batch.Transactions, isClientCommit); index >= 0 {
-			return fmt.Sprintf("a client has committed since the fork, first at timestamp %d", batch.Transactions[index].Timestamp), nil
+			return fmt.Sprintf("a client has committed since %s, first at timestamp %d", event, batch.Transactions[index].Timestamp), nil
 		}
 	}
 	return "", nil
-}
-
-// isClientCommit is false for an applied entry, whose transaction also marks it in the reconciliation log.
-func isClientCommit(transaction client.Transaction) bool {
-	isUserKey := func(mutation client.Mutation) bool { return !kv.IsSystemKey(mutation.Key) }
-	isLogKey := func(mutation client.Mutation) bool {
-		return bytes.HasPrefix(mutation.Key, []byte(kv.ReconciliationKeyPrefix))
-	}
-	return slices.ContainsFunc(transaction.Mutations, isUserKey) && !slices.ContainsFunc(transaction.Mutations, isLogKey)
 }

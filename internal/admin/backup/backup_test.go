@@ -135,7 +135,7 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	// This is the state after an interruption.
 	state, err := findState(t.Context(), openLocation(t, version1Directory), changelog.Point{}, "")
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(putMarker(state.describe()), db.Put(t.Context(), []byte("empty"), nil)))
+	require.NoError(t, errors.Join(db.Put(t.Context(), []byte("empty"), nil), putMarker(state.describe())))
 	require.NoError(t, restore(t.Context(), version1Directory))
 	requireRows(t, db, version1Rows)
 

@@ -19,6 +19,8 @@ type RestoreOptions struct {
 	To changelog.Point
 	// IncludesLostCommits permits a state with commits that the deployment has lost since.
 	IncludesLostCommits bool
+	// OverwritesLaterWrites resumes a restore although clients have written since its interruption.
+	OverwritesLaterWrites bool
 	// Part, unless zero, loads only some shards and leaves the restore unfinished.
 	Part Part
 	// WriteReconciliationLog is called only if the reconciliation log has entries.
@@ -48,6 +50,9 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 		// Another part has started meanwhile, and may have chosen another base or timestamp for the same options.To.
 		return Restore(ctx, target, store, options, progress)
 	} else if err != nil {
+		return Result{}, err
+	}
+	if err := requireNoLaterWrite(ctx, restore, options); err != nil {
 		return Result{}, err
 	}
 	if err := state.runRestore(ctx, restore, target.Config, options, progress); err != nil {

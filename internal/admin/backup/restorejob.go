@@ -77,6 +77,18 @@ func (s *restoredState) startJob(ctx context.Context, target job.Target) (*job.J
 	return job.Start(ctx, target, definition, s.checkTarget)
 }
 
+// requireNoLaterWrite guards a resumed restore, whose remaining rows and Adds would replace or change a client's.
+func requireNoLaterWrite(ctx context.Context, restore *job.Job, options RestoreOptions) error {
+	if options.OverwritesLaterWrites {
+		return nil
+	}
+	reason, err := restore.FindLaterWrite(ctx)
+	if err == nil && reason != "" {
+		err = fmt.Errorf("the restore was not resumed, because %s: restore into a new deployment, or pass --overwrite to load the remaining rows over such writes", reason)
+	}
+	return err
+}
+
 // checkTarget is the job.Precondition of a restore.
 func (s *restoredState) checkTarget(txn *client.Txn, unfinished *job.Definition) error {
 	if unfinished == nil {

@@ -136,9 +136,13 @@ func isRunning(procedure *pb.Procedure) bool { return procedure.GetState() == pb
 
 func checkProcedures(site *pb.SiteStatus) (predicate, nextStep string) {
 	for _, procedure := range []*pb.Procedure{site.GetSiteProcedure(), site.GetMembershipProcedure()} {
-		if isRunning(procedure) {
-			return appendCause("is running the procedure "+strings.ToLower(procedure.GetKind().String()), procedure.GetMessage()), procedureStep
+		if !isRunning(procedure) {
+			continue
 		}
+		if nextStep = procedureStep; procedure.AwaitsOperator {
+			nextStep = "run one of the commands that the procedure names, without which it does not advance"
+		}
+		return appendCause("is running the procedure "+strings.ToLower(procedure.GetKind().String()), procedure.GetMessage()), nextStep
 	}
 	return "", ""
 }

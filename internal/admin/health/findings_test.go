@@ -34,6 +34,13 @@ func TestAftermathOfFailoverIsListed(t *testing.T) {
 	})
 }
 
+func TestProcedureThatAwaitsOperatorIsNotAwaited(t *testing.T) {
+	_, nextStep := checkProcedures(&pb.SiteStatus{SiteProcedure: &pb.Procedure{State: pb.Procedure_RUNNING, AwaitsOperator: true}})
+	if !strings.HasPrefix(nextStep, "run one of the commands") {
+		t.Errorf("the next step is %q, expected the procedure's commands", nextStep)
+	}
+}
+
 func TestLogRepeatsLastingFindingsAndOmitsShortOnes(t *testing.T) {
 	var output strings.Builder
 	log := NewLog(slog.New(slog.NewTextHandler(&output, nil)))

@@ -45,6 +45,11 @@ var defaultMutants = []mutant{
 		replacement: `!isContinuous`,
 	},
 	{
+		name: "a resumed restore overwrites later writes", test: "TestRestoreDoesNotResumeOverLaterWrites",
+		original:    `if options.OverwritesLaterWrites {`,
+		replacement: `if true {`,
+	},
+	{
 		name: "Backup: the retention is shortened without a confirmation", test: "TestLocationKeepsItsRetention",
 		original:    `case requested < stored:`,
 		replacement: `case false:`,
