@@ -33,7 +33,7 @@ func newDeleteCommand(a *app) *cobra.Command {
 A prefix or range is deleted in many transactions and without a time limit. Rows
 that are written meanwhile may stay. The command succeeds only once both sites
 lack the rows. After an interruption, run it again to resume it. It then keeps
-the rows that were written after its first start.
+the rows that were written after its first start, and fails if there are any.
 
 With --atomic, it is one transaction, which fails if the rows exceed its limits.`,
 		Args: d.checkArguments,
@@ -142,6 +142,11 @@ func runDeletionJob(ctx context.Context, target job.Target, selected deletion, p
 	}
 	if err = bulk.DeleteRange(ctx, running, selected.keyRange, progress); err == nil {
 		err = running.Finish(ctx, nil)
+	}
+	if keptCount := progress.GetKeptRowCount(); err == nil && keptCount > 0 {
+		// The caller may not know of the interrupted run, and would take a success for an empty range.
+		return fmt.Errorf("finished an interrupted deletion with %s, and kept %d rows that were written after its start; run the command again only to delete those too",
+			formatCounts(progress.GetCounts()), keptCount)
 	}
 	return job.DescribeFailure("deletion", err)
 }

@@ -10,4 +10,6 @@
 
 **Cost.** A resumed run scans the part that it had deleted.
 
-**Tests.** `e2e`: `TestResumedPrefixDeletionDeletesRowsBehindItsPosition`.
+**Later change.** A resumed run now [keeps and counts](resumed-job-reverts-later-writes.md) the rows that were written after the job's start. It exits with an error then, so this symptom does not return.
+
+**Tests.** `e2e`: `TestResumedPrefixDeletionCountsLaterRowsBehindItsPosition`.

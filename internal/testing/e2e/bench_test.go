@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,8 +21,15 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
 )
 
+// listBenchArguments adds the defaults for the flags that extra lacks.
 func listBenchArguments(extra ...string) []string {
-	return append([]string{"bench", "--rate", "200", "--duration", "2s", "--warm-up", "0s", "--scale", "0.002", "--output", "json"}, extra...)
+	arguments := append([]string{"bench"}, extra...)
+	for flag, value := range map[string]string{"--rate": "200", "--duration": "2s", "--warm-up": "0s", "--scale": "0.002", "--output": "json"} {
+		if !slices.Contains(extra, flag) {
+			arguments = append(arguments, flag, value)
+		}
+	}
+	return arguments
 }
 
 func expectVerifiedReport(t *testing.T, output string) (report bench.Report) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -54,23 +55,21 @@ func TestPrefixDeletionThatAFailoverLosesFailsAndIsRepeatable(t *testing.T) {
 	c.expectOutput("No unfinished jobs", "job", "list")
 }
 
-func TestResumedPrefixDeletionDeletesRowsBehindItsPosition(t *testing.T) {
+func TestResumedPrefixDeletionCountsLaterRowsBehindItsPosition(t *testing.T) {
 	t.Parallel()
 	cluster, c := startWithRowsToDelete(t)
 	config, err := cluster.LoadClientConfig()
 	require.NoError(t, err)
 	target := job.Target{DB: localclustertest.OpenClient(t, cluster), Config: config}
-	for _, expectedCount := range []int64{10_000, 2} {
-		running, err := job.Start(t.Context(), target, job.Definition{Name: "delete"}, nil)
-		require.NoError(t, err)
-		var progress bulk.Progress
-		require.NoError(t, bulk.DeleteRange(t.Context(), running, client.PrefixRange([]byte("old/")), &progress))
-		if count := progress.GetCounts().RowCount; count != expectedCount {
-			t.Fatalf("the run deleted %d rows, expected %d", count, expectedCount)
-		}
-		c.run("put", "old/00000", "behind the position")
-		c.run("put", "old/99999", "after the position")
-	}
+	running, err := job.Start(t.Context(), target, job.Definition{Name: fmt.Sprintf("delete-%016x", xxhash.Sum64String("old/"))}, nil)
+	require.NoError(t, err)
+	var progress bulk.Progress
+	require.NoError(t, bulk.DeleteRange(t.Context(), running, client.PrefixRange([]byte("old/")), &progress))
+	require.EqualValues(t, 10_000, progress.GetCounts().RowCount)
+	c.run("put", "old/00000", "behind the position")
+	c.run("put", "old/99999", "after the position")
+	c.expectFailure("kept 2 rows", "delete", "--prefix", "old/")
+	c.expectOutput("deleted 2 rows", "delete", "--prefix", "old/")
 }
 
 func TestPrefixDeletionWorksWithLowDiskSpace(t *testing.T) {
