@@ -82,13 +82,18 @@ func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
 	log.add(result, w.env.Now())
 	count := len(log.subscribers)
 	for _, l := range log.subscribers[:count] {
-		if l.direct.isSubscribed = false; l.hasEnded {
+		if l.direct.isSubscribed = false; !l.hasEnded && l.isPrimaryOf(result.Timeline) {
+			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
+			l.direct.barriers.removeUpTo(result.Number)
+		}
+	}
+	// The waiting writes go ahead of the next read, which would place a new barrier.
+	w.deliverEarlyPrepares(result.Number)
+	for _, l := range log.subscribers[:count] {
+		if l.hasEnded {
 			continue
 		}
 		if l.isPrimaryOf(result.Timeline) {
-			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
-			l.direct.barriers.removeUpTo(result.Number)
-			// The waiting writes go ahead of the next read, which would place a new barrier.
 			l.waiters.wake(&l.direct.waiters)
 			l.waiters.resumeReady()
 		}

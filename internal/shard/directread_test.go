@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -65,17 +66,47 @@ func TestReadDoesNotWaitForReplicationOfDecision(t *testing.T) {
 	}
 }
 
-func TestCommitOfOtherKeyVotesAboveEpochOfItsDirectRead(t *testing.T) {
-	c, leader := startWithRow(t)
+// sendEarlyCommit sends a commit of writtenKey that follows a direct read of "key", before that read's fetch has finished.
+func (c *testCluster) sendEarlyCommit(leader *testNode, writtenKey string) {
 	c.sendDirectRead(leader, 1)
-	result, write := take[*wire.ReadResult](c), c.newPrepare(newPut("other", "1"))
+	result, write := take[*wire.ReadResult](c), c.newPrepare(newPut(writtenKey, "1"))
 	write.StartTimestamp, write.LeaderToken, write.PendingFetch = result.Timestamp, result.LeaderToken, 1
 	write.ReadKeys = [][]byte{[]byte("key")}
 	if vote := c.requestVote(write); vote != nil {
-		t.Fatalf("got the vote {%v} before the read's epoch", vote)
+		c.t.Fatalf("got the vote {%v} before the read's epoch", vote)
 	}
-	readTimestamp := c.finishFetch(leader, 1)
-	if vote := c.requireVote(take[*wire.Vote](c), committed, noFailure); vote <= readTimestamp {
-		t.Fatalf("the vote %v is not above the read's timestamp %v", vote, readTimestamp)
+}
+
+func TestCommitOfOtherKeyVotesAboveEpochOfItsDirectRead(t *testing.T) {
+	// The second delay outlasts that of the message, so the transaction waits at its leader.
+	for _, fetchDelay := range []time.Duration{0, timing.LockWaitTimeout / 2} {
+		c, leader := startWithRow(t)
+		c.sendEarlyCommit(leader, "other")
+		c.advance(fetchDelay)
+		if vote := take[*wire.Vote](c); vote != nil {
+			t.Fatalf("got the vote {%v} before the read's epoch", vote)
+		}
+		readTimestamp := c.finishFetch(leader, 1)
+		if vote := c.requireVote(take[*wire.Vote](c), committed, noFailure); vote <= readTimestamp {
+			t.Fatalf("the vote %v is not above the read's timestamp %v", vote, readTimestamp)
+		}
 	}
+}
+
+func TestLaterDirectReadWaitsBehindAnEarlyCommit(t *testing.T) {
+	c, leader := startWithRow(t)
+	c.sendEarlyCommit(leader, "key")
+	c.sendDirectRead(leader, 2)
+	c.requireNoResult()
+	c.finishFetch(leader, 1)
+	c.requireVote(take[*wire.Vote](c), committed, noFailure)
+	c.finishFetch(leader, 2)
+	c.requireResult("1")
+}
+
+func TestEarlyCommitIsRefusedIfItsEpochNeverArrives(t *testing.T) {
+	c, leader := startWithRow(t)
+	c.sendEarlyCommit(leader, "key")
+	c.advance(2 * timing.LockWaitTimeout)
+	c.requireVote(take[*wire.Vote](c), aborted, wire.Failure_FAILURE_CONFLICT)
 }

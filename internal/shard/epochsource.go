@@ -11,11 +11,13 @@ import (
 
 // epochSource gets a worker's epochs from the gateway's epoch fetcher.
 type epochSource struct {
-	env      actor.Env
-	site     *siteView
-	worker   actor.ID
-	fetches  fetchLog
-	sequence uint64
+	env     actor.Env
+	site    *siteView
+	worker  actor.ID
+	fetches fetchLog
+	// earlyPrepares wait for an element of fetches.
+	earlyPrepares earlyPrepareQueue
+	sequence      uint64
 	// lastClose is when the latest fetch for close records is or was due.
 	lastClose    time.Duration
 	lastActivity time.Duration

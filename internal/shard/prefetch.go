@@ -64,7 +64,7 @@ func (w *Worker) prefetchFields(message wire.Message) {
 		prefetch.Slice(request.Mutations)
 		prefetch.Slice(request.ReadKeys)
 		prefetch.Slice(request.Conditions)
-		if l := w.findLeader(request.Shard); l != nil {
+		if l := w.findLeader(request.Shard); l != nil && !l.shouldDelay(request) {
 			l.state.PrefetchStatus(request.TxnID())
 			l.transactions.byID.Prefetch(request.TxnID())
 			prefetch.Slice(l.direct.barriers.list)
@@ -100,7 +100,7 @@ func limitKeys[Key any](keys []Key) []Key { return keys[:min(len(keys), maxPrefe
 func (w *Worker) prefetchTargets(message wire.Message) {
 	switch request := message.(type) {
 	case *wire.Prepare:
-		if l := w.findLeader(request.Shard); l != nil {
+		if l := w.findLeader(request.Shard); l != nil && !l.shouldDelay(request) {
 			w.prefetcher.addPrepare(l, request)
 		}
 	case *wire.Read:

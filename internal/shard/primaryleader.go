@@ -102,7 +102,7 @@ func (l *primaryLeader) start() {
 func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 	switch request := message.(type) {
 	case *wire.Prepare:
-		l.receivePrepare(from, request)
+		l.receiveOrDelayPrepare(from, request)
 	case *wire.Decide:
 		l.receiveDecide(request)
 	case *wire.Query:

@@ -240,6 +240,7 @@ func (w *Worker) Tick() {
 		w.tickReplicas()
 	}
 	w.tickOutageLogs()
+	w.deliverEarlyPrepares(0)
 	w.epochs.maybeRequestEpoch()
 	w.maybeRunMaintenance()
 }

@@ -396,6 +396,16 @@ var mutants = []mutant{
 		replacement: `&& (isOwnFetchPending || true) {`,
 	},
 	{
+		name: "T6 reads extend the barrier of a delayed commit", test: "TestLaterDirectReadWaitsBehindAnEarlyCommit",
+		original:    `l.direct.barriers.blockWrites(request.Mutations)`,
+		replacement: ``,
+	},
+	{
+		name: "T6 a commit is delayed without a limit", test: "TestEarlyCommitIsRefusedIfItsEpochNeverArrives",
+		original:    `w.deliverEarlyPrepares(0)`,
+		replacement: ``,
+	},
+	{
 		name: "T6 a later fetch completes the read point", test: "TestSeeds",
 		original:    `rd.result.Timestamp = uint64(timestamp)`,
 		replacement: `rd.result.Timestamp = uint64(max(timestamp, l.getLatestFetch().timestamp))`,
