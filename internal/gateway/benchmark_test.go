@@ -24,6 +24,7 @@ type freightDriver struct {
 	decoder       grpccodec.RequestDecoder
 	slots         SlotCache
 	encoded       [1024]byte
+	messageBytes  int
 	responseCount int
 
 	calls  []*Call
@@ -68,7 +69,7 @@ func newFreightKey(table string, id int, suffix string) []byte {
 
 func (d *freightDriver) addRequest(request *pb.Request) {
 	request.Id = uint64(1<<20 + len(d.requests))
-	d.requests = append(d.requests, wire.Marshal(request))
+	d.requests, d.messageBytes = append(d.requests, wire.Marshal(request)), d.messageBytes+request.SizeVT()
 }
 
 func (d *freightDriver) addRead(key []byte) {
@@ -137,6 +138,7 @@ func (d *freightDriver) runRound() {
 
 func (d *freightDriver) planRequests() {
 	d.calls, d.reads = d.calls[:0], d.reads[:0]
+	d.slots.Arena.Reset(d.messageBytes)
 	for _, encoded := range d.requests {
 		request, err := d.decoder.Decode(encoded)
 		if err != nil {

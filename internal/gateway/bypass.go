@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
 const (
@@ -56,7 +57,7 @@ type bypassSlot struct {
 	// origin is the arrival time of the read in flight, with its shard in place of the lowest bits.
 	origin atomic.Uint64
 	// read is reused after a success, which is its worker's last use of it. After any other end, a worker may still have it.
-	read *bypassedRead
+	read atomic.Pointer[bypassedRead]
 }
 
 // These values of bypassSlot.state are not used as request IDs.
@@ -162,10 +163,11 @@ func (b *ReadBypass) PlanRead(request *pb.Request, sink ReadSink, options *CallO
 	if slot == nil {
 		return nil
 	}
-	if slot.read == nil {
-		slot.read = new(bypassedRead)
+	r := slot.read.Load()
+	if r == nil {
+		r = new(bypassedRead)
+		slot.read.Store(r)
 	}
-	r := slot.read
 	r.keys[0], r.view, r.sink, r.caller, r.arrivalTime = get.Keys[0], view, sink, options.Caller, arrivalTime
 	r.id, r.requestedTimeline = request.Id, get.ReadPoint.GetTimeline()
 	read := &r.read
@@ -180,6 +182,7 @@ func (b *ReadBypass) PlanRead(request *pb.Request, sink ReadSink, options *CallO
 // acquireSlot claims a free slot for a new read. It returns nil if there is none, or the read would exceed the limit of view.
 func (b *ReadBypass) acquireSlot(view *bypassView) (slot *bypassSlot, requestID uint64) {
 	sequence := b.firstSequence + b.startedCount.Add(1)
+	prefetch.Value(b.slots[(sequence+1)%ringSlotCount].read.Load())
 	if sequence<<slotIndexBits != 0 && int64(b.countReads()) <= view.maxReadCount.Load() {
 		for _, index := range [...]uint64{sequence % ringSlotCount, ringSlotCount + sequence%(bypassSlotCount-ringSlotCount)} {
 			if slot = &b.slots[index]; slot.state.CompareAndSwap(freeSlot, claimedSlot) {
@@ -230,7 +233,7 @@ func (b *ReadBypass) FinishRead(result *wire.ReadResult, now time.Duration) bool
 	if slot == nil {
 		return false
 	}
-	r := slot.read
+	r := slot.read.Load()
 	b.successCount.Add(1)
 	b.stats.ReadCount.Add(1)
 	b.stats.ReadLatency.Record(now-r.arrivalTime, 1)
@@ -251,7 +254,7 @@ func (b *ReadBypass) claimSlot(requestID uint64) *bypassSlot {
 // removeRead returns nil unless the read with requestID is in flight.
 func (b *ReadBypass) removeRead(requestID uint64) (removed *bypassedRead) {
 	if slot := b.claimSlot(requestID); slot != nil {
-		removed, slot.read = slot.read, nil
+		removed = slot.read.Swap(nil)
 		b.fallbackCount.Add(1)
 		b.releaseSlot(requestID, removed.caller)
 	}

@@ -129,6 +129,9 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	call.caller, call.reservation.caller, call.maxBytesPerSecond = options.Caller, options.Caller, options.MaxBytesPerSecond
 	call.response.Id = request.GetId()
 	planner := planner{planning.Planner{ShardCount: g.config.ShardCount, IsInternal: options.Internal}, options.Scope}
+	if options.Slots != nil {
+		planner.Arena = &options.Slots.Arena
+	}
 	switch count := countOperations(request); {
 	case count != 1:
 		call.rejection = newError(pb.Error_INVALID_ARGUMENT, "the request sets %d operation fields, expected 1", count)

@@ -89,6 +89,9 @@ func (slot *commitSlot) reset() {
 
 // SlotCache supplies one goroutine's commits with reused memory. The zero value is empty.
 type SlotCache struct {
+	// Arena has the memory of their prepares. The owner resets it for each message.
+	Arena planning.Arena
+
 	slots [slotRefillCount]*commitSlot
 	count int
 }

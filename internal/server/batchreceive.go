@@ -95,6 +95,8 @@ func (b *batchStream) submitRequests(encoded []byte, reservation *requestReserva
 		return err
 	}
 	defer b.decoder.Reset()
+	b.slots.Arena.Reset(len(encoded))
+	defer b.slots.Arena.Reset(0)
 	options := b.caller.newCallOptions(b.frontend.runtime.Now())
 	for len(encoded) > 0 {
 		if b.isClientBehind() {

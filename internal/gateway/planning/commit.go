@@ -89,7 +89,9 @@ func (p Planner) PlanCommit(request *pb.CommitRequest) (*Plan, *pb.Error) {
 		return nil, err
 	}
 
-	plan.Fingerprint, plan.Prepares = ComputeFingerprint(request), newPrepares(request, shards)
+	packedBytes := measurePackedWrites(writes)
+	plan.Fingerprint, plan.Prepares = ComputeFingerprint(request), p.Arena.allocatePrepares(len(shards), packedBytes)
+	initializePrepares(plan.Prepares, request, shards)
 	if len(shards) > 1 {
 		plan.Elements = keys.appendElements(plan.Elements, request)
 	}
@@ -97,7 +99,7 @@ func (p Planner) PlanCommit(request *pb.CommitRequest) (*Plan, *pb.Error) {
 		plan.Expansion = newExpansion(request, deleted, shards)
 		countDeletedRanges(deleted, shards, plan.Prepares)
 	}
-	packWrites(writes, shards, plan.Prepares)
+	packWrites(p.Arena.allocateBytes(packedBytes), writes, shards, plan.Prepares)
 	coalesced.packSteps(shards, plan.Prepares)
 	keys.splitReads(request, ranges, plan.Prepares)
 	plan.markLateShards(writes)
@@ -139,15 +141,13 @@ func (p Planner) IdentifyCommit(request *pb.CommitRequest) (Identity, *pb.Error)
 	return Identity{id, ComputeFingerprint(request), shards}, nil
 }
 
-func newPrepares(request *pb.CommitRequest, shards ShardSet) []wire.Prepare {
-	prepares := make([]wire.Prepare, len(shards))
+func initializePrepares(prepares []wire.Prepare, request *pb.CommitRequest, shards ShardSet) {
 	priority := cmp.Or(request.Priority, request.ReadPoint.GetLockPriority())
 	for index, shard := range shards {
 		prepare := &prepares[index]
 		prepare.Shard, prepare.Priority, prepare.LockOwner = uint32(shard), priority, request.LockOwner
 		prepare.HasDefaultPriority = request.LockOwner != 0 && priority == 0
 	}
-	return prepares
 }
 
 // IsLate reports whether the prepare of shard needs a fresh epoch, even if the others are sent before that arrives (T1).
@@ -174,14 +174,20 @@ func (plan *Plan) markLateShards(writes []*write) {
 	}
 }
 
-// packWrites encodes writes, which are sorted by shard, into one buffer that the prepares share.
-func packWrites(writes []*write, shards ShardSet, prepares []wire.Prepare) {
-	const maxHeaderBytes, maxOperandBytes = 1 + 2 + 4, 3 * binary.MaxVarintLen64
-	capacity := 0
+const maxOperandBytes = 3 * binary.MaxVarintLen64
+
+// measurePackedWrites returns an upper bound of the size of writes as kv.Mutations.
+func measurePackedWrites(writes []*write) (byteCount int) {
+	const maxHeaderBytes = 1 + 2 + 4
 	for _, w := range writes {
-		capacity += maxHeaderBytes + len(w.key) + cmp.Or(len(w.value), maxOperandBytes)
+		byteCount += maxHeaderBytes + len(w.key) + cmp.Or(len(w.value), maxOperandBytes)
 	}
-	packed, start := make(kv.Mutations, 0, capacity), 0
+	return byteCount
+}
+
+// packWrites encodes writes, which are sorted by shard, into buffer, which the prepares then share.
+func packWrites(buffer []byte, writes []*write, shards ShardSet, prepares []wire.Prepare) {
+	packed, start := kv.Mutations(buffer[:0]), 0
 	var operand [maxOperandBytes]byte
 	for index, w := range writes {
 		payload := w.value

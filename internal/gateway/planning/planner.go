@@ -22,6 +22,8 @@ type Planner struct {
 	ShardCount int
 	// IsInternal permits system keys, reserved IDs and requests beyond the transaction limits.
 	IsInternal bool
+	// Arena may be nil.
+	Arena *Arena
 }
 
 func newError(code pb.Error_Code, format string, arguments ...any) *pb.Error {

@@ -16,8 +16,8 @@ var reuseMutants = []mutant{
 	},
 	{
 		name: "reuse: a read that its worker may still have", test: "TestReadThatTheGatewayTakesOverIsNotReused",
-		original:    `removed, slot.read = slot.read, nil`,
-		replacement: `removed = slot.read`,
+		original:    `removed = slot.read.Swap(nil)`,
+		replacement: `removed = slot.read.Load()`,
 	},
 	{
 		name: "reuse: a Get keeps the decoder's list of keys", test: "TestCallKeepsNoMemoryOfTheDecoder",

@@ -101,6 +101,9 @@ func (i *instance) newCall(request *pb.Request, sink gateway.SinkFunc) *gateway.
 	}
 	defer i.decoder.Reset()
 	encoded := wire.Marshal(request)
+	if i.callCount%unaryInterval == 1 {
+		i.slots.Arena.Reset(unaryInterval * len(encoded))
+	}
 	decoded, err := i.decoder.Decode(encoded)
 	if err != nil {
 		panic(err)
