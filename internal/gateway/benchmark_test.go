@@ -20,6 +20,8 @@ const (
 // freightDriver sends the encoded requests of the freight workload to a gateway whose node leads every shard, and answers for the leaders.
 type freightDriver struct {
 	*harness
+	// isDirect selects the Go client's reads. Otherwise they are bound, like Java's.
+	isDirect      bool
 	requests      [][]byte
 	decoder       grpccodec.RequestDecoder
 	slots         SlotCache
@@ -33,8 +35,8 @@ type freightDriver struct {
 	result wire.ReadResult
 }
 
-func newFreightDriver(t testing.TB) *freightDriver {
-	d := &freightDriver{harness: newHarness(t, func(config *Config, site *wire.SiteState) {
+func newFreightDriver(t testing.TB, isDirect bool) *freightDriver {
+	d := &freightDriver{isDirect: isDirect, harness: newHarness(t, func(config *Config, site *wire.SiteState) {
 		for config.ShardCount = freightShardCount; len(site.Shards) < freightShardCount; {
 			site.Shards = append(site.Shards, site.Control)
 		}
@@ -73,7 +75,9 @@ func (d *freightDriver) addRequest(request *pb.Request) {
 }
 
 func (d *freightDriver) addRead(key []byte) {
-	d.addRequest(newDirectGet(0, [][]byte{key}, &pb.ReadPoint{Timeline: testTimeline}, false))
+	request := newDirectGet(0, [][]byte{key}, &pb.ReadPoint{Timeline: testTimeline}, false)
+	request.Get.Direct = d.isDirect
+	d.addRequest(request)
 }
 
 // addTransaction adds the requests of one transaction, whose kind follows from number.
@@ -157,7 +161,9 @@ func (d *freightDriver) answerMessage(message wire.Message) {
 	switch request := message.(type) {
 	case *wire.Read:
 		d.result.RequestId = request.RequestId
-		d.gateway.Bypass.FinishRead(&d.result, d.env.Now())
+		if !d.gateway.Bypass.FinishRead(&d.result, d.env.Now()) {
+			d.gateway.Receive(1, &d.result)
+		}
 	case *wire.Prepare:
 		vote := &d.vote
 		vote.Shard, vote.IdHigh, vote.IdLow, vote.Fingerprint = request.Shard, request.IdHigh, request.IdLow, request.Fingerprint
@@ -170,11 +176,15 @@ func (d *freightDriver) answerMessage(message wire.Message) {
 
 // BenchmarkFreightCommit covers a node's work for one commit and its reads, from the encoded requests to the encoded responses, without the shards.
 func BenchmarkFreightCommit(b *testing.B) {
-	d := newFreightDriver(b)
-	b.ReportAllocs()
-	for count := 0; b.Loop(); count++ {
-		if count%freightCommitCount == 0 {
-			d.runRound()
-		}
+	for _, reads := range []string{"direct", "bound"} {
+		b.Run("reads="+reads, func(b *testing.B) {
+			d := newFreightDriver(b, reads == "direct")
+			b.ReportAllocs()
+			for count := 0; b.Loop(); count++ {
+				if count%freightCommitCount == 0 {
+					d.runRound()
+				}
+			}
+		})
 	}
 }

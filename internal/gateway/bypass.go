@@ -97,11 +97,11 @@ type bypassedRead struct {
 	id, requestedTimeline uint64
 }
 
-// ReadSink receives the response to a read that PlanRead has accepted.
+// ReadSink receives the response to a read of one key, whose memory is reused.
 type ReadSink interface {
-	// Sink gets the response if the gateway has taken over the read.
+	// Sink gets errors, large values, and the response to a read that the gateway has taken over from the bypass.
 	Sink
-	// ReplyWithValue runs on a worker's loop. It must not block, or retain any part of response but the bytes of the value.
+	// ReplyWithValue runs on the loop of a worker or of the gateway. It must not block, or retain any part of response but the bytes of the value.
 	ReplyWithValue(response *pb.Response)
 }
 

@@ -41,7 +41,8 @@ type CallOptions struct {
 	Scope WriteScope
 	// EncodedBytes is the size of the request's encoding, or zero if that is unknown.
 	EncodedBytes int
-	// Slots, unless it is nil, lets a commit reuse memory. The sink must then not retain a response with a Commit.
+	// Slots, unless it is nil, lets the call reuse memory. The sink must then not retain a response with a Commit,
+	// and may get that to a Get as a ReadSink.
 	Slots *SlotCache
 }
 
@@ -66,7 +67,7 @@ type Call struct {
 	response  pb.Response
 	operation operation
 	// slot is the memory of the call if that may be reused, and otherwise nil.
-	slot *commitSlot
+	slot *callSlot
 	// rejection is set in place of operation if the request is invalid.
 	rejection *pb.Error
 	// finalError is the response, if the site proves that it is the current primary.
@@ -117,8 +118,8 @@ type Call struct {
 // Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
 	var call *Call
-	var slot *commitSlot
-	if request.GetCommit() != nil {
+	var slot *callSlot
+	if needsSlot(request, &options) {
 		slot = g.calls.slots.takeSlot(options.Slots)
 		call = &slot.call
 	} else {

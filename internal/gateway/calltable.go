@@ -106,7 +106,11 @@ func (t *callTable) sendResponse(call *Call, err *pb.Error) {
 		call.sink.Reply(&pb.Response{Id: call.response.Id, Error: err})
 		return
 	}
-	call.sink.Reply(&call.response)
+	if err == nil && call.slot != nil {
+		call.replyFromSlot()
+	} else {
+		call.sink.Reply(&call.response)
+	}
 }
 
 // abandonCall fails call with err, or with OUTCOME_UNKNOWN if it is a commit that may have taken effect.

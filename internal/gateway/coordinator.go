@@ -74,6 +74,7 @@ func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateF
 // sendLatePrepares continues the transactions that wait for a fetch up to served, whose result is epoch.
 func (c *coordinator) sendLatePrepares(served fetchNumber, epoch kv.Epoch) {
 	for c.awaitingEpoch.Len() > 0 && c.awaitingEpoch.peekFront().fetch <= served {
+		c.prefetchAwaitingEpoch()
 		if t := c.awaitingEpoch.popFront(); t.phase == phaseAwaitingEpoch {
 			t.phase = phasePreparing
 			for index := range t.participants {
@@ -166,7 +167,7 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 // would abort a committed transaction or give it a second timestamp. The prepare or query is then repeated.
 // A split site's placement can be that of either majority, so no abort counts there until an operator has chosen.
 func (c *coordinator) mayBeVoteOfSecondMajority(from kv.NodeID, vote *wire.Vote) bool {
-	if vote.State != wire.TxnState_TXN_STATE_UNKNOWN && (c.isStateOutdated() || !isPossibleHost(c.site.Shards[vote.Shard], from)) {
+	if vote.State != wire.TxnState_TXN_STATE_UNKNOWN && (c.isStateOutdated() || !c.isVoteOfPossibleHost(from, vote)) {
 		return true
 	}
 	if vote.State != wire.TxnState_TXN_STATE_ABORTED && vote.State != wire.TxnState_TXN_STATE_FORGOTTEN {
@@ -186,6 +187,11 @@ func (c *coordinator) recordPeerVersion(version uint64) {
 // isStateOutdated reports whether a peer has a later state, in which any shard may have left its nodes in c.site.
 func (c *coordinator) isStateOutdated() bool {
 	return c.peerVersion > c.site.GetVersion() && c.env.Now() < c.peerVersionExpiry
+}
+
+// isVoteOfPossibleHost spares most votes the placement's cache misses: on a primary, a route's leader is a possible host.
+func (c *coordinator) isVoteOfPossibleHost(from kv.NodeID, vote *wire.Vote) bool {
+	return c.router.isPrimary && from == c.router.routes[vote.Shard].leader || isPossibleHost(c.site.Shards[vote.Shard], from)
 }
 
 // isPossibleHost allocates nothing for a node of the current placement.

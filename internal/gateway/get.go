@@ -40,7 +40,6 @@ type getOperation struct {
 		partOfKey [1]uint16
 		requests  [1]shardRequest
 		values    [1]*pb.Value
-		keys      [1][]byte
 		point     readPointCopy
 	}
 }
@@ -83,7 +82,13 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	if request.LockOwner != 0 && request.ReadPoint.GetStandby() {
 		return newError(pb.Error_INVALID_ARGUMENT, "lock_owner cannot be used with read_point.standby")
 	}
-	get := &getOperation{lock: newLockState(request), isUnlock: request.Unlock}
+	var get *getOperation
+	if call.slot != nil {
+		get = call.slot.allocateGet()
+	} else {
+		get = new(getOperation)
+	}
+	get.lock, get.isUnlock = newLockState(request), request.Unlock
 	get.partOfKey = allocateSlice(get.inline.partOfKey[:], len(request.Keys))
 	shards, ranges, err := p.planLockRanges(make(planning.ShardSet, 0, 8), request)
 	if err != nil {
@@ -96,7 +101,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	get.addRangeLocks(ranges, shards)
 	if len(shards) == 1 {
 		point := request.ReadPoint
-		get.parts[0].keys = append(get.inline.keys[:0], request.Keys...)
+		get.parts[0].keys = slices.Clone(request.Keys)
 		get.isBound = request.BindToLeader && point.GetTimestamp() == 0 && !point.GetStandby() && !request.Unlock && len(ranges) == 0
 		get.readsPendingWrites, get.isDirect = request.ReadPendingWrites, get.isBound && request.Direct
 	} else {

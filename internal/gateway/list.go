@@ -40,6 +40,16 @@ func (element *link[T]) unlink() {
 // peekFront returns the first element of l, which must not be empty.
 func (l *list[T]) peekFront() *T { return l.Front().Value.owner }
 
+// peekSecond returns nil unless l has two elements.
+func (l *list[T]) peekSecond() *T {
+	for node := range l.All {
+		if node != l.Front() {
+			return node.Value.owner
+		}
+	}
+	return nil
+}
+
 // popFront removes and returns the first element of l, which must not be empty.
 func (l *list[T]) popFront() *T {
 	element := (*link[T])(l.Front())

@@ -13,7 +13,7 @@ type planner struct {
 	scope WriteScope
 }
 
-func (p planner) planCommit(slot *commitSlot, request *pb.CommitRequest) *pb.Error {
+func (p planner) planCommit(slot *callSlot, request *pb.CommitRequest) *pb.Error {
 	plan, err := p.PlanCommit(request)
 	if err != nil {
 		return err

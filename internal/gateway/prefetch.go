@@ -87,6 +87,31 @@ func (g *Gateway) prefetchKeyBuckets(call *Call) {
 	}
 }
 
+// prefetchNextCall precedes the work on the first of calls, which is not empty.
+func prefetchNextCall(calls *list[Call]) {
+	if commit, isCommit := calls.peekFront().operation.(*commitOperation); isCommit {
+		prefetch.Slice(commit.prepares)
+	}
+	if next := calls.peekSecond(); next != nil {
+		prefetch.Value(next)
+		prefetch.Value(next.slot.getCommitState())
+	}
+}
+
+// prefetchAwaitingEpoch precedes the work on the first transaction that awaits its epoch.
+func (c *coordinator) prefetchAwaitingEpoch() {
+	prefetch.Slice(c.awaitingEpoch.peekFront().participants)
+	prefetch.Value(c.awaitingEpoch.peekSecond())
+}
+
+// getCommitState returns nil for a nil slot.
+func (slot *callSlot) getCommitState() *commitState {
+	if slot == nil {
+		return nil
+	}
+	return &slot.commitState
+}
+
 // getFirstWaiter returns nil if no call waits for t.
 func (t *transaction) getFirstWaiter() *Call {
 	if t.waiters.Len() == 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // submitInSlot returns the response, which the sink copies only if it has a Commit, and the call's slot.
-func (h *harness) submitInSlot(request *pb.Request, cache *SlotCache) (*reply, *commitSlot) {
+func (h *harness) submitInSlot(request *pb.Request, cache *SlotCache) (*reply, *callSlot) {
 	result, sink := h.newReply()
 	call := h.gateway.NewCall(request, SinkFunc(func(response *pb.Response) {
 		if response.Commit != nil {
@@ -27,7 +27,7 @@ func (h *harness) submitInSlot(request *pb.Request, cache *SlotCache) (*reply, *
 
 func TestSlotOfASuccessfulCommitIsReusedWithoutChangingItsMessages(t *testing.T) {
 	h, cache := newHarness(t), &SlotCache{}
-	var previousSlot *commitSlot
+	var previousSlot *callSlot
 	for _, shards := range [][]kv.ShardID{{0, 1, 2}, {3}, {1, 2}, {0, 1, 2, 3}} {
 		key, request := h.newCommit(shards...)
 		result, slot := h.submitInSlot(request, cache)
@@ -55,6 +55,25 @@ func TestSlotOfAFailedCommitIsNotReused(t *testing.T) {
 	_, request = h.newCommit(0)
 	_, slot := h.submitInSlot(request, cache)
 	requireEqual(t, "the slot is reused", slot == failedSlot, false)
+}
+
+func TestSlotOfAGetIsReusedOnlyIfItsResponseWasCopied(t *testing.T) {
+	h, cache := newHarness(t), &SlotCache{}
+	var slots []*callSlot
+	for _, valueBytes := range []int{1, maxBypassValueBytes + 1, 2} {
+		result, sink := h.newReply()
+		call := h.gateway.NewCall(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}}}, sink, CallOptions{Slots: cache})
+		slots = append(slots, call.slot)
+		h.gateway.Submit(call)
+		h.env.Flush(h.gateway)
+		h.answerEpochFetch()
+		read := takeMessages[*wire.Read](h, 1)[0].Message
+		h.deliver(2, &wire.ReadResult{RequestId: read.RequestId, Values: []*pb.Value{{Value: make([]byte, valueBytes)}}})
+		requireEqual(t, "value size", len(result.Get.Values[0].Value), valueBytes)
+		requireEqual(t, "key of the sent message", string(read.Keys[0]), string(findKey(0)))
+	}
+	requireEqual(t, "the slot of a small value is reused", slots[1] == slots[0], true)
+	requireEqual(t, "the slot of a large value is reused", slots[2] == slots[1], false)
 }
 
 // Another gateway can complete the transaction while this one still holds back the late prepares.
@@ -86,7 +105,7 @@ func TestTableSeparatesTheRequestsWithOneID(t *testing.T) {
 }
 
 func TestCallKeepsNoMemoryOfTheDecoder(t *testing.T) {
-	d := newFreightDriver(t)
+	d := newFreightDriver(t, true)
 	request := newDirectGet(1, [][]byte{[]byte("key")}, &pb.ReadPoint{Timeline: testTimeline}, false)
 	decoded, _ := d.decoder.Decode(wire.Marshal(request))
 	call := d.gateway.NewCall(decoded, d, CallOptions{})

@@ -46,6 +46,7 @@ func (t *timestampSource) awaitFreshEpoch(call *Call) {
 // resumeEpochWaiters follows a fetch that has returned epoch.
 func (t *timestampSource) resumeEpochWaiters(epoch kv.Epoch) {
 	for t.epochWaiters.Len() > 0 && t.epochs.isServed(t.epochWaiters.peekFront().fetch) {
+		prefetchNextCall(&t.epochWaiters)
 		t.useFreshEpoch(t.epochWaiters.popFront(), epoch)
 	}
 }

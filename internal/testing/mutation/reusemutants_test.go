@@ -21,7 +21,12 @@ var reuseMutants = []mutant{
 	},
 	{
 		name: "reuse: a Get keeps the decoder's list of keys", test: "TestCallKeepsNoMemoryOfTheDecoder",
-		original:    `append(get.inline.keys[:0], request.Keys...)`,
-		replacement: `request.Keys`,
+		original:    `get.parts[0].keys = slices.Clone(request.Keys)`,
+		replacement: `get.parts[0].keys = request.Keys`,
+	},
+	{
+		name: "reuse: the slot of a large value", test: "TestSlotOfAGetIsReusedOnlyIfItsResponseWasCopied",
+		original:    `call.slot = nil`,
+		replacement: ``,
 	},
 }
