@@ -66,8 +66,12 @@ func (d *delta) append(commit kv.Commit) {
 	tail.maxTimestamp = max(tail.maxTimestamp, commit.Timestamp)
 	d.byteCount += len(tail.data) - start
 
-	reference := commitReference{commit.Timestamp, newLocation(tailNumber, start)}
-	d.commits = slices.Insert(d.commits, d.findInsertionIndex(commit), reference)
+	index := d.findInsertionIndex(commit.Timestamp, commit.ID)
+	d.commits = append(d.commits, commitReference{})
+	if index < len(d.commits)-1 {
+		copy(d.commits[index+1:], d.commits[index:])
+	}
+	d.commits[index] = commitReference{commit.Timestamp, newLocation(tailNumber, start)}
 }
 
 // reserve returns the last segment, with room for byteCount more bytes.
@@ -83,24 +87,29 @@ func (d *delta) reserve(byteCount int) *segment {
 }
 
 // findInsertionIndex searches from the end, where almost every commit belongs.
-func (d *delta) findInsertionIndex(commit kv.Commit) int {
-	follows := func(index int) bool {
-		reference := d.commits[index]
-		if reference.timestamp != commit.Timestamp {
-			return reference.timestamp > commit.Timestamp
-		}
-		other, _, _ := kv.CutCommit(d.bytesAt(reference.location))
-		return other.ID.Compare(commit.ID) > 0
-	}
+func (d *delta) findInsertionIndex(timestamp kv.Timestamp, id kv.TxnID) int {
 	low, high := 0, len(d.commits)
+	if high == 0 || d.commits[high-1].timestamp < timestamp {
+		return high
+	}
 	for step := 1; step <= high; step *= 2 {
-		if !follows(high - step) {
+		if !d.isAfter(high-step, timestamp, id) {
 			low = high - step + 1
 			break
 		}
 		high -= step
 	}
-	return low + sort.Search(high-low, func(index int) bool { return follows(low + index) })
+	return low + sort.Search(high-low, func(index int) bool { return d.isAfter(low+index, timestamp, id) })
+}
+
+// isAfter reports whether the commit at index follows (timestamp, id) in the commit order.
+func (d *delta) isAfter(index int, timestamp kv.Timestamp, id kv.TxnID) bool {
+	reference := d.commits[index]
+	if reference.timestamp != timestamp {
+		return reference.timestamp > timestamp
+	}
+	other, _, _ := kv.CutCommit(d.bytesAt(reference.location))
+	return other.ID.Compare(id) > 0
 }
 
 func (d *delta) bytesAt(l location) []byte {

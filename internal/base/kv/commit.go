@@ -22,14 +22,20 @@ func AppendCommit(buffer []byte, commit Commit) []byte {
 
 // CutCommit reverses AppendCommit. The result aliases data.
 func CutCommit(data []byte) (commit Commit, rest []byte, ok bool) {
-	if len(data) < commitHeaderBytes {
-		return Commit{}, nil, false
-	}
-	commit.Timestamp = Timestamp(binary.BigEndian.Uint64(data))
-	commit.ID, _ = DecodeTxnID(data[8:commitFingerprintOffset])
-	commit.Fingerprint = Fingerprint(binary.BigEndian.Uint64(data[commitFingerprintOffset:]))
-	if commit.Participants, rest, ok = CutField(data[commitHeaderBytes:]); ok {
-		commit.Mutations, rest, ok = CutField(rest)
-	}
+	rest, ok = commit.CutFrom(data)
 	return commit, rest, ok
+}
+
+// CutFrom is CutCommit for a caller that has the memory of the result. A failure leaves commit unchanged.
+func (commit *Commit) CutFrom(data []byte) (rest []byte, ok bool) {
+	listStart, listEnd, mutationsStart, end := locateFieldPair(data, commitHeaderBytes)
+	if end > len(data) {
+		return nil, false
+	}
+	header := (*[commitHeaderBytes]byte)(data)
+	commit.Timestamp = Timestamp(binary.BigEndian.Uint64(header[:]))
+	commit.ID, _ = DecodeTxnID(header[8:commitFingerprintOffset])
+	commit.Fingerprint = Fingerprint(binary.BigEndian.Uint64(header[commitFingerprintOffset:]))
+	commit.Participants, commit.Mutations = data[listStart:listEnd:listEnd], data[mutationsStart:end:end]
+	return data[end:], true
 }

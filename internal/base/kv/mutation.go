@@ -46,11 +46,12 @@ func (list Mutations) Cut() (mutation Mutation, rest Mutations, ok bool) {
 	if len(list) == 0 {
 		return Mutation{}, nil, false
 	}
-	mutation.Kind = MutationKind(list[0])
-	if mutation.Key, rest, ok = CutField(list[1:]); ok {
-		mutation.Payload, rest, ok = CutField(rest)
+	kind := MutationKind(list[0])
+	keyStart, keyEnd, payloadStart, end := locateFieldPair(list, 1)
+	if end > len(list) {
+		return Mutation{}, nil, false
 	}
-	return mutation, rest, ok && mutation.Kind >= Put && mutation.Kind <= Add
+	return Mutation{kind, list[keyStart:keyEnd:keyEnd], list[payloadStart:end:end]}, list[end:], kind >= Put && kind <= Add
 }
 
 // All iterates over list, which must be well-formed.
@@ -97,12 +98,51 @@ func AppendField(buffer, field []byte) []byte {
 
 // CutField reverses AppendField. It returns false if buffer is truncated.
 func CutField(buffer []byte) (field, rest []byte, ok bool) {
-	length, headerLength := binary.Uvarint(buffer)
-	if headerLength <= 0 || length > uint64(len(buffer)-headerLength) {
-		return nil, nil, false
+	start, end := locateShortField(buffer, 0)
+	if end > len(buffer) {
+		if start, end = locateField(buffer, 0); end > len(buffer) {
+			return nil, nil, false
+		}
 	}
-	end := headerLength + int(length)
-	return buffer[headerLength:end:end], buffer[end:], true
+	return buffer[start:end:end], buffer[end:], true
+}
+
+// invalidEnd is beyond every buffer, and may be passed on as the offset of a following field.
+const invalidEnd = math.MaxInt / 2
+
+// locateField returns the bounds of the content of the field at offset. end exceeds len(buffer) if the field is truncated.
+func locateField(buffer []byte, offset int) (start, end int) {
+	length, headerLength := binary.Uvarint(buffer[min(offset, len(buffer)):])
+	if headerLength <= 0 || length > uint64(len(buffer)) {
+		return 0, invalidEnd
+	}
+	return offset + headerLength, offset + headerLength + int(length)
+}
+
+// locateShortField is locateField in a form that the compiler inlines. It also fails for a field of 16 KiB or more, or of only one byte at the end of buffer.
+func locateShortField(buffer []byte, offset int) (start, end int) {
+	if start = offset + 1; start >= len(buffer) {
+		return 0, invalidEnd
+	}
+	length := int(buffer[offset])
+	if length >= 0x80 {
+		if buffer[start] >= 0x80 {
+			return 0, invalidEnd
+		}
+		length += int(buffer[start])<<7 - 0x80
+		start++
+	}
+	return start, start + length
+}
+
+// locateFieldPair is locateField for two adjacent fields. secondEnd exceeds len(buffer) if either is truncated.
+func locateFieldPair(buffer []byte, offset int) (firstStart, firstEnd, secondStart, secondEnd int) {
+	firstStart, firstEnd = locateShortField(buffer, offset)
+	if secondStart, secondEnd = locateShortField(buffer, firstEnd); secondEnd > len(buffer) {
+		firstStart, firstEnd = locateField(buffer, offset)
+		secondStart, secondEnd = locateField(buffer, firstEnd)
+	}
+	return firstStart, firstEnd, secondStart, secondEnd
 }
 
 // Operand is the argument of an Add: the amount and inclusive bounds on the result.

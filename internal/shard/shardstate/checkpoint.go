@@ -113,9 +113,10 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.logIndex, s.uncheckedEpoch = decodeLogIndex(state.LogIndex), kv.Epoch(state.UncheckedEpoch)
 	s.digests = decodeCommitDigests(state.CommitDigests)
 	for _, body := range state.Prepares {
-		if _, err := s.prepares.add(body); err != nil {
-			return nil, err
+		if _, _, ok := kv.CutCommit(body); !ok {
+			return nil, errTruncatedRecord
 		}
+		s.prepares.add(body)
 	}
 	return state.Position, nil
 }

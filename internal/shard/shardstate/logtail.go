@@ -53,17 +53,24 @@ func (s *State) ReadLogTail(entries [][]byte) (*LogTail, error) {
 }
 
 func (t *LogTail) readRecord(reader *recordReader) error {
+	var records [1]decodedRecord
+	switch count, record := reader.readTransactionRecords(records[:]), &records[0]; {
+	case reader.err != nil:
+		return reader.err
+	case count == 0:
+		return t.readControlRecord(reader)
+	case record.kind == recordDecision:
+		t.addDecision(record.ID, record.Timestamp)
+	case record.kind == recordCommit:
+		t.addVote(record.Commit, certainty{isUncertain: true})
+	default:
+		t.addVote(record.Commit, certainty{isUndecided: true, isUncertain: true})
+	}
+	return nil
+}
+
+func (t *LogTail) readControlRecord(reader *recordReader) error {
 	switch kind := reader.readBytes(1)[0]; kind {
-	case recordCommit:
-		t.addVote(reader.readCommit(), certainty{isUncertain: true})
-	case recordPrepare:
-		commit, _, ok := kv.CutCommit(reader.readPrepareBody())
-		if !ok {
-			return errTruncatedRecord
-		}
-		t.addVote(commit, certainty{isUndecided: true, isUncertain: true})
-	case recordDecision:
-		t.addDecision(reader.readTxnID(), reader.readTimestamp())
 	case recordChangeBatch:
 		batch := &wire.ChangeBatch{}
 		if err := batch.UnmarshalVT(reader.readField()); err != nil {

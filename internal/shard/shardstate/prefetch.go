@@ -22,20 +22,12 @@ func (t *statusTable) PrefetchStatus(id kv.TxnID) {
 	}
 }
 
-// prefetchRecords returns the number of reader's next records that it has prefetched for. It stops at one about no transaction.
-// Each pass reads what the previous one has requested, and requests the next link of the chain to a prepare's mutations.
-func (t *statusTable) prefetchRecords(reader recordReader, observer Observer) (count int) {
-	decidedIDs := make([]kv.TxnID, 0, MaxPrefetchedRecordCount)
+// prefetchRecords precedes the application of records. Each pass reads what the
+// previous one has requested, and requests the next link of the chain to a prepare's mutations.
+func (t *statusTable) prefetchRecords(records []decodedRecord, observer Observer) {
 	prepareCount := 0
-	for ; count < MaxPrefetchedRecordCount; count++ {
-		kind, id, ok := reader.skipTransactionRecord()
-		if !ok {
-			break
-		}
-		t.prefetchedRecords[count] = TransactionRecord{id, kind == recordPrepare}
-		if t.PrefetchStatus(id); kind == recordDecision {
-			decidedIDs = append(decidedIDs, id)
-		} else if kind == recordPrepare {
+	for index := range records {
+		if t.PrefetchStatus(records[index].ID); records[index].kind == recordPrepare {
 			prepareCount++
 		}
 	}
@@ -43,12 +35,18 @@ func (t *statusTable) prefetchRecords(reader recordReader, observer Observer) (c
 	for _, prepare := range reused {
 		prefetch.Value(prepare)
 	}
-	if observer != nil && count > 0 {
-		observer.PrefetchRecords(t.prefetchedRecords[:count])
+	if observer != nil {
+		for index := range records {
+			t.prefetchedRecords[index] = TransactionRecord{records[index].ID, records[index].kind == recordPrepare}
+		}
+		observer.PrefetchRecords(t.prefetchedRecords[:len(records)])
 	}
 	decided := make([]*Prepare, 0, MaxPrefetchedRecordCount)
-	for _, id := range decidedIDs {
-		if prepare, found := t.prepares.byID.Get(id); found {
+	for index := range records {
+		if records[index].kind != recordDecision {
+			continue
+		}
+		if prepare, found := t.prepares.byID.Get(records[index].ID); found {
 			prefetch.Value(prepare)
 			decided = append(decided, prepare)
 		}
@@ -59,24 +57,4 @@ func (t *statusTable) prefetchRecords(reader recordReader, observer Observer) (c
 	for _, prepare := range reused {
 		prefetch.Slice(prepare.body)
 	}
-	return count
-}
-
-// skipTransactionRecord returns false unless the next record is a commit, a prepare or a decision.
-func (r *recordReader) skipTransactionRecord() (kind byte, id kv.TxnID, ok bool) {
-	if len(r.rest) == 0 {
-		return 0, id, false
-	}
-	switch kind = r.readBytes(1)[0]; kind {
-	case recordCommit:
-		id = r.readCommit().ID
-	case recordPrepare:
-		commit, _, _ := kv.CutCommit(r.readPrepareBody())
-		id = commit.ID
-	case recordDecision:
-		id, _ = r.readTxnID(), r.readTimestamp()
-	default:
-		return kind, id, false
-	}
-	return kind, id, r.err == nil
 }

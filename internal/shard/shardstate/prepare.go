@@ -57,18 +57,14 @@ type prepareTable struct {
 	freeBytes int
 }
 
-// add copies the prepare that body encodes. The table must not have its ID.
-func (t *prepareTable) add(body []byte) (*Prepare, error) {
+// add copies the prepare that body encodes. body must be well-formed, and the table must not have its ID.
+func (t *prepareTable) add(body []byte) *Prepare {
 	prepare := t.allocate()
-	copied := append(prepare.body[:0], body...)
-	commit, readLocks, ok := kv.CutCommit(copied)
-	if !ok {
-		return nil, errTruncatedRecord
-	}
-	*prepare = Prepare{Commit: commit, body: copied, readLocks: readLocks}
-	t.byID.Put(commit.ID, prepare)
+	prepare.body, prepare.isDecided = append(prepare.body[:0], body...), false
+	prepare.readLocks, _ = prepare.CutFrom(prepare.body)
+	t.byID.Put(prepare.ID, prepare)
 	t.queue = append(t.queue, prepare)
-	return prepare, nil
+	return prepare
 }
 
 func (t *prepareTable) allocate() *Prepare {

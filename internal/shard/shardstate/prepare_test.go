@@ -13,23 +13,14 @@ func encodePrepareBody(vote kv.Timestamp) []byte {
 	return kv.AppendCommit(nil, kv.Commit{Timestamp: vote, ID: kv.TxnID{Low: uint64(vote)}, Mutations: kv.Mutations(nil).Append(mutation)})
 }
 
-func addPrepareBody(t *testing.T, table *prepareTable, body []byte) kv.TxnID {
-	t.Helper()
-	prepare, err := table.add(body)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return prepare.ID
-}
-
 func TestListedPrepareIsNeverReused(t *testing.T) {
 	var table prepareTable
-	id := addPrepareBody(t, &table, encodePrepareBody(1))
+	id := table.add(encodePrepareBody(1)).ID
 	listed := slices.Collect(table.listUndecided())[0]
 	retainedBody := listed.body
 	table.decide(id)
 	table.removeDecided()
-	addPrepareBody(t, &table, encodePrepareBody(2))
+	table.add(encodePrepareBody(2))
 	if listed.ID != id || !bytes.Equal(retainedBody, encodePrepareBody(1)) {
 		t.Errorf("the listed prepare has ID %v and body %q after a later add", listed.ID, retainedBody)
 	}
@@ -37,7 +28,7 @@ func TestListedPrepareIsNeverReused(t *testing.T) {
 
 func TestDecidedPrepareIsReusedOnlyAfterAllEarlierVotes(t *testing.T) {
 	var table prepareTable
-	first, second := addPrepareBody(t, &table, encodePrepareBody(1)), addPrepareBody(t, &table, encodePrepareBody(2))
+	first, second := table.add(encodePrepareBody(1)).ID, table.add(encodePrepareBody(2)).ID
 	decided := table.decide(second)
 	if oldest := table.removeDecided(); oldest.ID != first || table.allocate() == decided {
 		t.Fatalf("the oldest prepare is %v, expected %v with no reuse behind it", oldest.ID, first)

@@ -198,11 +198,6 @@ func (r *recordReader) readUint64() uint64 {
 
 func (r *recordReader) readTimestamp() kv.Timestamp { return kv.Timestamp(r.readUint64()) }
 
-func (r *recordReader) readTxnID() kv.TxnID {
-	id, _ := kv.DecodeTxnID(r.readBytes(kv.TxnIDBytes))
-	return id
-}
-
 func (r *recordReader) readField() []byte {
 	field, rest, ok := kv.CutField(r.rest)
 	if r.rest = rest; !ok {
@@ -211,17 +206,45 @@ func (r *recordReader) readField() []byte {
 	return field
 }
 
-func (r *recordReader) readCommit() kv.Commit {
-	commit, rest, ok := kv.CutCommit(r.rest)
-	if r.rest = rest; !ok {
-		r.fail()
-	}
-	return commit
+// decodedRecord is a commit, a prepare or a decision. A decision has only the ID and the Timestamp of a Commit.
+type decodedRecord struct {
+	kv.Commit
+	// body is the encoding of a prepare.
+	body []byte
+	kind byte
 }
 
-func (r *recordReader) readPrepareBody() []byte {
-	if length := r.readBytes(4); length != nil {
-		return r.readBytes(int(binary.BigEndian.Uint32(length)))
+// readTransactionRecords fills records up to the first one that is about no transaction, and returns their number.
+func (r *recordReader) readTransactionRecords(records []decodedRecord) (count int) {
+	const prepareHeaderBytes, decisionBytes = 1 + 4, 1 + kv.TxnIDBytes + 8
+	rest := r.rest
+	for ; count < len(records) && len(rest) > 0; count++ {
+		record, ok := &records[count], false
+		switch record.kind = rest[0]; record.kind {
+		case recordCommit:
+			rest, ok = record.CutFrom(rest[1:])
+		case recordPrepare:
+			if len(rest) < prepareHeaderBytes {
+				break
+			}
+			if end := prepareHeaderBytes + int(binary.BigEndian.Uint32(rest[1:])); end <= len(rest) {
+				record.body, rest = rest[prepareHeaderBytes:end], rest[end:]
+				_, ok = record.CutFrom(record.body)
+			}
+		case recordDecision:
+			if ok = len(rest) >= decisionBytes; ok {
+				record.ID, _ = kv.DecodeTxnID(rest[1 : 1+kv.TxnIDBytes])
+				record.Timestamp, rest = kv.Timestamp(binary.BigEndian.Uint64(rest[1+kv.TxnIDBytes:])), rest[decisionBytes:]
+			}
+		default:
+			r.rest = rest
+			return count
+		}
+		if !ok {
+			r.fail()
+			return count
+		}
 	}
-	return nil
+	r.rest = rest
+	return count
 }

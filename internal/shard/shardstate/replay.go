@@ -17,8 +17,8 @@ type voteKey struct {
 }
 
 // isOverridden reports whether a Replay must skip vote.
-func (s *State) isOverridden(vote kv.Commit) bool {
-	return len(s.skippedVotes) > 0 && s.skippedVotes[voteKey{vote.Timestamp, incarnation.HashCommit(vote)}]
+func (s *State) isOverridden(vote *kv.Commit) bool {
+	return len(s.skippedVotes) > 0 && s.skippedVotes[voteKey{vote.Timestamp, incarnation.HashCommit(*vote)}]
 }
 
 // Replay derives old commits by applying a replica's log again, from a seek point,

@@ -13,6 +13,7 @@
 package shardstate
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 
@@ -104,45 +105,40 @@ func (s *State) Apply(entry []byte, observer Observer) error {
 	if err != nil {
 		return err
 	}
-	observe := func(kv.TxnID, Status) {}
-	if observer != nil {
-		observe = observer.ObserveStatus
-	}
-	prefetchedCount := 0
-	for reader := (recordReader{rest: records}); len(reader.rest) > 0; prefetchedCount-- {
-		if prefetchedCount <= 0 {
-			prefetchedCount = s.prefetchRecords(reader, observer)
+	var batch [MaxPrefetchedRecordCount]decodedRecord
+	for reader := (recordReader{rest: records}); len(reader.rest) > 0; {
+		if count := reader.readTransactionRecords(batch[:]); count > 0 {
+			s.applyTransactionRecords(batch[:count], observer)
+		} else if reader.err == nil {
+			err = s.applyControlRecord(&reader)
 		}
-		if err := s.applyRecord(&reader, observe); err != nil {
+		if err := cmp.Or(err, reader.err); err != nil {
 			return err
-		}
-		if reader.err != nil {
-			return reader.err
 		}
 	}
 	s.updateResolved()
 	return nil
 }
 
-func (s *State) applyRecord(reader *recordReader, observe func(kv.TxnID, Status)) error {
+func (s *State) applyTransactionRecords(records []decodedRecord, observer Observer) {
+	s.prefetchRecords(records, observer)
+	for index := range records {
+		var status Status
+		record := &records[index]
+		if record.kind == recordDecision {
+			status = s.applyDecision(record.ID, record.Timestamp)
+		} else {
+			status = s.applyVote(record)
+		}
+		if observer != nil {
+			observer.ObserveStatus(record.ID, status)
+		}
+	}
+}
+
+// applyControlRecord applies a record that is about no transaction.
+func (s *State) applyControlRecord(reader *recordReader) error {
 	switch kind := reader.readBytes(1)[0]; kind {
-	case recordCommit:
-		commit := reader.readCommit()
-		observe(commit.ID, s.applyCommit(commit))
-	case recordPrepare:
-		body := reader.readPrepareBody()
-		commit, _, ok := kv.CutCommit(body)
-		if !ok {
-			return errTruncatedRecord
-		}
-		status, err := s.applyPrepare(commit, body)
-		if err != nil {
-			return err
-		}
-		observe(commit.ID, status)
-	case recordDecision:
-		id := reader.readTxnID()
-		observe(id, s.applyDecision(id, reader.readTimestamp()))
 	case recordClose:
 		s.applyClose(wallTimeSample{reader.readTimestamp(), int64(reader.readUint64()), int64(reader.readUint64()), false})
 	case recordGCThreshold:
@@ -203,10 +199,10 @@ func (s *State) applyRecord(reader *recordReader, observe func(kv.TxnID, Status)
 
 // admitVote returns true if vote is the shard's first record of its
 // transaction. Otherwise it returns the status that overrides the vote.
-func (s *State) admitVote(vote kv.Commit) (Status, bool) {
+func (s *State) admitVote(vote *kv.Commit) (Status, bool) {
 	id := vote.ID
 	if status := s.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		s.logIndex.addOverriddenVote(vote)
+		s.logIndex.addOverriddenVote(*vote)
 		return status, false
 	}
 	if s.mode.Role != wire.Role_ROLE_PRIMARY {
@@ -215,22 +211,15 @@ func (s *State) admitVote(vote kv.Commit) (Status, bool) {
 	return Status{}, !s.isOverridden(vote)
 }
 
-func (s *State) applyCommit(commit kv.Commit) Status {
-	if status, ok := s.admitVote(commit); !ok {
+// applyVote applies a commit or a prepare.
+func (s *State) applyVote(record *decodedRecord) Status {
+	if status, ok := s.admitVote(&record.Commit); !ok {
 		return status
 	}
-	return s.storeCommit(commit)
-}
-
-func (s *State) applyPrepare(vote kv.Commit, body []byte) (Status, error) {
-	if status, ok := s.admitVote(vote); !ok {
-		return status, nil
+	if record.kind == recordPrepare {
+		return s.prepares.add(record.body).getStatus()
 	}
-	prepare, err := s.prepares.add(body)
-	if err != nil {
-		return Status{}, err
-	}
-	return prepare.getStatus(), nil
+	return s.storeCommit(record.Commit)
 }
 
 func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status {

@@ -239,3 +239,21 @@ func TestCheckpointBetweenMarksCrossesNoFork(t *testing.T) {
 		}
 	}
 }
+
+func TestTruncatedTransactionRecordIsAnError(t *testing.T) {
+	vote := kv.Commit{Timestamp: kv.Epoch(5).Timestamp() + 1, ID: kv.NewTxnID(5, 0, 1), Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Delete, Key: []byte("key")})}
+	for name, addRecord := range map[string]func(*shardstate.EntryBuilder){
+		"commit":   func(b *shardstate.EntryBuilder) { b.AddCommit(vote) },
+		"prepare":  func(b *shardstate.EntryBuilder) { b.AddPrepare(vote, &locks.Claim{}) },
+		"decision": func(b *shardstate.EntryBuilder) { b.AddDecision(vote.ID, 0) },
+	} {
+		entry := buildEntry(addRecord)
+		// The first two bytes are the format and the record's kind.
+		for length := 2; length < len(entry); length++ {
+			state := openPrimary(t)
+			if _, err := state.ReadLogTail([][]byte{entry[:length]}); err == nil || state.Apply(entry[:length], nil) == nil {
+				t.Errorf("%d of the %d bytes of an entry with a %s were accepted", length, len(entry), name)
+			}
+		}
+	}
+}
