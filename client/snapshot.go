@@ -47,18 +47,29 @@ type Snapshot struct {
 // background. The context only bounds this call. While the lag limit is in
 // force, it waits until the standby has that state, so no promotion loses it.
 func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Snapshot, error) {
-	ttl := cmp.Or(options.TTL, timing.DefaultSnapshotTTL)
-	if ttl < timing.MinSnapshotTTL {
-		return nil, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, timing.MinSnapshotTTL)
+	ttl, failure := resolveSnapshotTTL(options.TTL)
+	if failure != nil {
+		return nil, failure
 	}
 	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, maxAge: options.MaxAge, pinned: true}, label: options.Label, isUnconfirmed: options.Unconfirmed}
 	if failure := snapshot.open(ctx, ttl); failure != nil {
 		return nil, failure
 	}
-	renewalContext, stop := context.WithCancel(c.pool.ctx)
-	snapshot.stopRenewing = stop
-	snapshot.renewer.Go(func() { snapshot.renew(renewalContext, ttl) })
+	snapshot.startRenewing(ttl)
 	return snapshot, nil
+}
+
+func resolveSnapshotTTL(ttl time.Duration) (time.Duration, *Error) {
+	if ttl = cmp.Or(ttl, timing.DefaultSnapshotTTL); ttl < timing.MinSnapshotTTL {
+		return 0, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, timing.MinSnapshotTTL)
+	}
+	return ttl, nil
+}
+
+func (s *Snapshot) startRenewing(ttl time.Duration) {
+	renewalContext, stop := context.WithCancel(s.reader.client.pool.ctx)
+	s.stopRenewing = stop
+	s.renewer.Go(func() { s.renew(renewalContext, ttl) })
 }
 
 // open creates the pin.
@@ -121,12 +132,20 @@ func (s *Snapshot) renew(ctx context.Context, ttl time.Duration) {
 
 // Close releases the snapshot. If it returns an error, the snapshot expires after its TTL.
 func (s *Snapshot) Close() error {
-	if s.closed.Swap(true) {
+	if !s.stopUse() {
 		return nil
+	}
+	return s.release()
+}
+
+// stopUse ends the reads and renewals. It returns false if they have ended before.
+func (s *Snapshot) stopUse() bool {
+	if s.closed.Swap(true) {
+		return false
 	}
 	s.stopRenewing()
 	s.renewer.Wait()
-	return s.release()
+	return true
 }
 
 func (s *Snapshot) release() error {

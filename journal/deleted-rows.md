@@ -41,7 +41,7 @@ Single runs on a busy machine.
 | Scans of another prefix beside those | 56-132 ms, from 4 | 7 ms, from 13 on a busier machine |
 | The heads of 40 queues, after 50,000 deletions in each | Over 3 ms | 1.1 ms, from 0.6 |
 
-A base without deletions runs none of this.
+A base without deletions runs none of this. `aging -from 14 -to 24 -divisor 100 -periods 2` had write amplifications of 3.16 and 3.98 before, and 3.15 and 4.02 after, in one run each.
 
 ## Not done
 

@@ -19,25 +19,37 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 )
 
+const continuousFlag = "continuous"
+
 const locationHelp = `
 
 LOCATION is a directory or s3://BUCKET/PREFIX, optionally with ?endpoint=URL&region=NAME.`
 
+// storeRetryTimeout is how long a command outlasts errors of an object store.
+const storeRetryTimeout = 10 * time.Minute
+
 // runWithStore returns the RunE of a command whose argument is a LOCATION.
-func runWithStore(action func(*cobra.Command, objectstore.Store) error) func(*cobra.Command, []string) error {
+func (a *app) runWithStore(action func(*cobra.Command, objectstore.Store) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		store, err := objectstore.Open(arguments[0])
 		if err != nil {
 			return err
 		}
+		// A continuous backup never gives up, and shows each failure in its log and metrics.
+		if isContinuous, _ := command.Flags().GetBool(continuousFlag); !isContinuous {
+			store = objectstore.WithRetries(store, objectstore.RetryPolicy{Timeout: storeRetryTimeout, OnRetry: a.reportRetry})
+		}
 		return action(command, store)
 	}
 }
+
+func (a *app) reportRetry(err error) { a.reportProgress("retrying after an error: %v", err) }
 
 func newBackupCommand(a *app) *cobra.Command {
 	var isContinuous bool
 	var metrics metricsFlags
 	var source sourceFlags
+	var part backup.Part
 	options := continuous.Options{BaseInterval: 24 * time.Hour, SegmentInterval: 3 * time.Second}
 	continuousFlags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	continuousFlags.Var((*model.Duration)(&options.Retention), "retention", "how far back a restore must be able to go (default: what the location stores, or 1w for a new one)")
@@ -50,10 +62,11 @@ func newBackupCommand(a *app) *cobra.Command {
 		Use:   "backup LOCATION",
 		Short: "Write a consistent backup of all shards, once or continuously",
 		Long: `Write a consistent, compressed and checksummed backup to a new or empty location. Writes
-continue meanwhile. With --continuous, keep running and store every commit too, for
-"restore --to" and "undo". After a restart, it continues where it stopped.` + locationHelp,
+continue meanwhile. After an interruption, run it again within 15 minutes: it resumes.
+With --continuous, keep running and store every commit too, for "restore --to" and
+"undo". After a restart, it continues where it stopped.` + locationHelp,
 		Args: cobra.ExactArgs(1),
-		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
+		RunE: a.runWithStore(func(command *cobra.Command, store objectstore.Store) error {
 			if isContinuous {
 				if command.Flags().Changed(maxAgeFlag) {
 					return errors.New("--max-age and --continuous cannot be combined")
@@ -68,29 +81,38 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 				return fmt.Errorf("--%s needs --continuous", name)
 			}
 			return a.withSource(command.Context(), source, func(ctx context.Context, db *client.Client, snapshotOptions client.SnapshotOptions) error {
-				return a.backUpOnce(ctx, db, store, snapshotOptions)
+				return a.backUpOnce(ctx, db, store, backup.CreateOptions{SnapshotOptions: snapshotOptions, Part: part})
 			})
 		}),
 	}
-	command.Flags().BoolVar(&isContinuous, "continuous", false, "keep the backup current until interrupted")
+	command.Flags().BoolVar(&isContinuous, continuousFlag, false, "keep the backup current until interrupted")
 	source.register(command, "read from the standby site (the default with --continuous, which falls back to the primary)")
+	command.Flags().Var(&part, "part", "copy only part I of N; the last part to finish completes the backup")
 	command.Flags().AddFlagSet(continuousFlags)
+	command.MarkFlagsMutuallyExclusive(continuousFlag, "part")
 	return command
 }
 
 // backUpOnce writes the backup even if a merge has stalled, because the rows may be about to be lost too.
-func (a *app) backUpOnce(ctx context.Context, db *client.Client, store objectstore.Store, options client.SnapshotOptions) error {
-	missingBatchCount, err := a.countBatchesOutsideBackup(ctx, db, options)
+func (a *app) backUpOnce(ctx context.Context, db *client.Client, store objectstore.Store, options backup.CreateOptions) error {
+	options.OnRetry = a.reportRetry
+	options.CountMissingBatches = func(ctx context.Context) (uint64, error) {
+		return a.countBatchesOutsideBackup(ctx, db, options.SnapshotOptions)
+	}
+	var result backup.CreateResult
+	counts, err := a.trackProgress("backed up", func(progress *bulk.Progress) (err error) {
+		result, err = backup.Create(ctx, db, store, options, progress)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	err = a.runBackupTransfer("backed up", func(progress *bulk.Progress) (result backup.Result, err error) {
-		result.Summary, err = backup.Create(ctx, db, store, options, progress)
-		return result, err
-	})
-	if err == nil && missingBatchCount > 0 {
+	if !result.IsComplete {
+		return a.printLine(counts, "backed up %s of part %s; the backup is complete once the other parts have finished", formatCounts(counts), options.Part)
+	}
+	if err = a.printBackupResult("backed up", backup.Result{Summary: result.Summary}); err == nil && result.MissingBatchCount > 0 {
 		return fmt.Errorf("the backup has all rows, but may lack the reconciliation entries of %d batches of lost commits, whose merge has stalled; "+
-			"see `plimsoll status`, and back up again once they are merged", missingBatchCount)
+			"see `plimsoll status`, and back up again once they are merged", result.MissingBatchCount)
 	}
 	return err
 }
@@ -129,6 +151,10 @@ func (a *app) runBackupTransfer(verb string, transfer func(*bulk.Progress) (back
 	if err != nil {
 		return err
 	}
+	return a.printBackupResult(verb, result)
+}
+
+func (a *app) printBackupResult(verb string, result backup.Result) error {
 	return a.printLine(result, "%s %s as of %s (timestamp %d)", verb, describeBackup(result), result.SnapshotTime.Format(time.RFC3339Nano), result.Timestamp)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +24,14 @@ func formatCounts(counts bulk.Counts) string {
 // trackProgress runs transfer, reports its progress every second, and returns the totals.
 func (a *app) trackProgress(verb string, transfer func(*bulk.Progress) error) (bulk.Counts, error) {
 	var progress bulk.Progress
-	stopReports := a.startProgressReports(func() string { return fmt.Sprintf("%s %s so far", verb, formatCounts(progress.GetCounts())) })
+	startTime := time.Now()
+	stopReports := a.startProgressReports(func() string {
+		report := fmt.Sprintf("%s %s so far", verb, formatCounts(progress.GetCounts()))
+		if left, isKnown := progress.EstimateTimeLeft(time.Since(startTime)); isKnown {
+			report += fmt.Sprintf(", about %s left", left.Round(time.Second))
+		}
+		return report
+	})
 	err := transfer(&progress)
 	stopReports()
 	if rowCount := progress.GetSkippedRowCount(); rowCount > 0 && err == nil {

@@ -27,7 +27,7 @@ func newRestoreCommand(a *app) *cobra.Command {
 finished. It succeeds only once both sites have every row. After an interruption or a
 failover, run it again: it resumes.` + locationHelp,
 		Args: cobra.ExactArgs(1),
-		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
+		RunE: a.runWithStore(func(command *cobra.Command, store objectstore.Store) error {
 			switch {
 			case list:
 				return a.listWindows(command.Context(), store)

@@ -35,7 +35,7 @@ is reverted without --allow-partial-transactions.
 With --output json, each listed row is one line, and the totals are the last.` + locationHelp,
 		Example: "  plimsoll undo /backups/live --prefix shipment/ --from 2027-01-08T09:30Z --to 2027-01-08T09:32Z --dry-run",
 		Args:    cobra.ExactArgs(1),
-		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
+		RunE: a.runWithStore(func(command *cobra.Command, store objectstore.Store) error {
 			options.Prefix, options.PageBytes = []byte(prefix), int(memory)
 			if err := checkUndoPrefix(options.Prefix, hasAllKeys); err != nil {
 				return err

@@ -29,6 +29,8 @@ It also makes replicas and the standby need a full copy instead of a row diff, j
 - Leaders accept deletes only while the node's deltas are below a quarter of the free space, and charge each one at once.
 - The merges of all shards reserve their output from one half of the free space.
 
+The case that the third attempt had failed, with no key lists left and only 50 MiB free, took 109 s on 2 shards and 112 s on 32. At least 16 and 10 MiB stayed free, and no write waited for space.
+
 **Limit.** Scattered deletions are freed only by a merge. If the rest of their partition does not fit, deletes are refused once the space is used up, and the disk does not fill.
 A follower or standby that alone is short of space is bounded by its own rules, not by the leader's.
 

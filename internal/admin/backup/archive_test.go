@@ -67,7 +67,7 @@ func (a *testArchive) addBase() {
 	series.writer.Add(newRowRecord([]byte("key"), nil))
 	require.NoError(a.t, series.closeFile(a.t.Context()))
 	base.LogStart, base.LogDigest, base.Files = start, a.last.ComputeDigest(), series.closed
-	base.Counts, base.CompressedBytes = base.sumFiles()
+	base.Counts, base.CompressedBytes = sumFiles(base.Files)
 	require.NoError(a.t, base.writeManifest(a.t.Context()))
 }
 
@@ -191,7 +191,7 @@ func TestTimestampOfALostChainIsRefusedAfterPruning(t *testing.T) {
 		a := newTestArchive(t, testStartTime)
 		a.end.Timestamp, a.last.LostChains = 100, []changelog.LostChain{{Chain: 1, KeptUpTo: 110, End: end}}
 		a.addChain()
-		require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute))
+		require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute, t.Context().Err))
 		require.NoFileExists(t, a.getSegmentPath(13))
 		for _, timestamp := range []client.Timestamp{110, 120, 130} {
 			if end == 0 {
@@ -230,7 +230,7 @@ func TestPruneKeepsBasesThatItHasNotSeen(t *testing.T) {
 	archive := a.open()
 	a.addBase()
 	a.appendSegments(1)
-	require.NoError(t, archive.Prune(t.Context(), a.last, 100*time.Hour))
+	require.NoError(t, archive.Prune(t.Context(), a.last, 100*time.Hour, t.Context().Err))
 	require.NoError(t, os.Rename(manifestPath+".hidden", manifestPath))
 	a.requireBases(2, 6, 10, 14)
 	require.NoError(t, verifyLocation(t, a.directory))
@@ -239,7 +239,7 @@ func TestPruneKeepsBasesThatItHasNotSeen(t *testing.T) {
 func TestPruneReliesOnlyOnAnIntactBase(t *testing.T) {
 	a := newTestArchive(t, testStartTime)
 	require.NoError(t, os.Remove(a.getBasePath(10, "shard-0000-000000")))
-	require.ErrorContains(t, a.open().Prune(t.Context(), a.last, time.Hour), "damaged or missing")
+	require.ErrorContains(t, a.open().Prune(t.Context(), a.last, time.Hour, t.Context().Err), "damaged or missing")
 	a.requireBases(6, 10)
 	a.requireState(changelog.Point{Timestamp: 55}, 55)
 }
@@ -250,7 +250,7 @@ func TestPruneRemovesMarkedBasesWithoutManifest(t *testing.T) {
 	for _, sequence := range []uint64{10, 12, 20} {
 		require.NoError(t, openLocation(t, a.getBasePath(sequence, "")).Create(t.Context(), unfinishedMarkerName, []byte(unfinishedMarkerText)))
 	}
-	require.NoError(t, a.open().Prune(t.Context(), a.last, 100*time.Hour))
+	require.NoError(t, a.open().Prune(t.Context(), a.last, 100*time.Hour, t.Context().Err))
 	a.requireBases(2, 6, 10, 20)
 	require.NoFileExists(t, a.getBasePath(10, unfinishedMarkerName))
 }
@@ -262,14 +262,14 @@ func TestClockJumpExpiresNoBaseAndHidesNoCommit(t *testing.T) {
 	a.appendSegments(1)
 	a.addBase()
 	a.appendSegments(1)
-	require.NoError(t, a.open().Prune(t.Context(), a.last, 48*time.Hour))
+	require.NoError(t, a.open().Prune(t.Context(), a.last, 48*time.Hour, t.Context().Err))
 	a.requireBases(2, 6, 10, 15)
 
 	a.end.Time = startTime.Add(15 * time.Hour)
 	a.addChain()
 	a.requireState(changelog.Point{Time: a.end.Time}, 190)
 	a.requireRefusal(changelog.Point{Time: a.end.Time.Add(time.Hour)}, "does not cover")
-	require.NoError(t, a.open().Prune(t.Context(), a.last, time.Hour))
+	require.NoError(t, a.open().Prune(t.Context(), a.last, time.Hour, t.Context().Err))
 	a.requireBases(17)
 }
 
@@ -298,7 +298,7 @@ func TestFrozenBackupWithoutDigestsRestoresAndContinues(t *testing.T) {
 		require.NoError(t, err)
 		requireRows(t, target.DB, expected)
 	}
-	require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute))
+	require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute, t.Context().Err))
 	a.requireBases(6)
 
 	other, err := os.ReadFile("testdata/continuous1/log/000000000003")
@@ -319,7 +319,7 @@ func damageLastByte(t *testing.T, path string) {
 func TestPruneReadsTheBaseThatItReliesOn(t *testing.T) {
 	a := newTestArchive(t, testStartTime)
 	damageLastByte(t, a.getBasePath(10, "shard-0000-000000"))
-	require.ErrorContains(t, a.open().Prune(t.Context(), a.last, time.Hour), "is damaged")
+	require.ErrorContains(t, a.open().Prune(t.Context(), a.last, time.Hour, t.Context().Err), "is damaged")
 	a.requireBases(6, 10)
 }
 
@@ -377,7 +377,7 @@ func TestTimestampAboveAForkMustNameACommitAfterPruning(t *testing.T) {
 	a.addBase()
 	a.end.Timeline, a.end.Timestamp = 2, a.end.Timestamp+client.Timestamp(kv.TimelineEpochGap.Timestamp())
 	a.appendSegments(2)
-	require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute))
+	require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute, t.Context().Err))
 	require.NoFileExists(t, a.getSegmentPath(13))
 	a.requireRefusal(changelog.Point{Timestamp: 135}, "names no commit")
 	a.requireState(changelog.Point{Timestamp: 130}, 130)

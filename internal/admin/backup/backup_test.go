@@ -81,8 +81,9 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 	for _, standby := range []bool{false, true} {
 		time.Sleep(time.Second)
 		directory := t.TempDir()
-		summaries[directory], err = Create(t.Context(), db, openLocation(t, directory), client.SnapshotOptions{Standby: standby}, new(bulk.Progress))
+		result, err := Create(t.Context(), db, openLocation(t, directory), CreateOptions{SnapshotOptions: client.SnapshotOptions{Standby: standby}}, new(bulk.Progress))
 		require.NoError(t, err)
+		summaries[directory] = result.Summary
 	}
 	time.Sleep(time.Second)
 	run.Stop()
@@ -129,7 +130,7 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 
 	require.NoError(t, putMarker("another backup"))
 	require.ErrorContains(t, restore(t.Context(), version1Directory), "unfinished restore of another backup")
-	_, err := Create(t.Context(), db, openLocation(t, t.TempDir()), client.SnapshotOptions{}, new(bulk.Progress))
+	_, err := Create(t.Context(), db, openLocation(t, t.TempDir()), CreateOptions{}, new(bulk.Progress))
 	require.ErrorContains(t, err, "unfinished restore")
 
 	// This is the state after an interruption.
@@ -139,7 +140,7 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	require.NoError(t, restore(t.Context(), version1Directory))
 	requireRows(t, db, version1Rows)
 
-	_, err = Create(t.Context(), db, openLocation(t, damaged), client.SnapshotOptions{}, new(bulk.Progress))
+	_, err = Create(t.Context(), db, openLocation(t, damaged), CreateOptions{}, new(bulk.Progress))
 	require.ErrorContains(t, err, "not empty")
 }
 

@@ -46,7 +46,7 @@ func TestReissuedTimestampOfPrunedChainIsRefused(t *testing.T) {
 		a.end.Timestamp, a.last.LostChains = 100, []changelog.LostChain{{Chain: 1, KeptUpTo: 100, End: recordedEnd}}
 		a.addChain()
 		require.ErrorContains(t, a.verifyCommit(120, lostTime), "is ambiguous")
-		require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute))
+		require.NoError(t, a.open().Prune(t.Context(), a.last, time.Minute, t.Context().Err))
 		require.NoFileExists(t, a.getSegmentPath(13))
 		require.ErrorContains(t, a.verifyCommit(120, lostTime), expectedMessage)
 	}

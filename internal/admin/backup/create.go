@@ -3,10 +3,11 @@ package backup
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -30,33 +31,18 @@ const (
 	copyMemoryBytes = 4 * fileBytes
 )
 
-// Create writes a backup of one snapshot to store, which must be empty.
-// After an error it has no manifest, and Restore refuses it.
-func Create(ctx context.Context, db *client.Client, store objectstore.Store, options client.SnapshotOptions, progress *bulk.Progress) (Summary, error) {
-	if err := checkEmpty(ctx, store, ""); err != nil {
-		return Summary{}, err
-	}
-	startTime := time.Now()
-	options.Label = "backup"
-	source, err := db.OpenSnapshot(ctx, options)
-	if err != nil {
-		return Summary{}, fmt.Errorf("pin a snapshot: %w", err)
-	}
-	defer source.Close()
-	snapshot := &Snapshot{store: store}
-	snapshot.SnapshotTime = startTime.Add(-source.ReadPoint().Age).UTC().Truncate(time.Millisecond)
-	err = snapshot.write(ctx, Source{
-		DB: db, Snapshot: source, Throttle: context.Context.Err, CopyCount: min(copiesPerCore*runtime.GOMAXPROCS(0), maxCopyCount),
-		WaitToRetry: func(_ context.Context, err error, _ time.Duration) error { return err },
-	}, progress)
-	return snapshot.Summary, err
+// lostAndFoundName is the directory that a new file system has.
+const lostAndFoundName = "lost+found"
+
+func newNotEmptyError(store objectstore.Store, name string) error {
+	return fmt.Errorf("the backup directory %s is not empty: it holds %s", store, name)
 }
 
-// checkEmpty ignores what a new file system has, and the names that start with ownPrefix unless that is empty.
+// checkEmpty ignores what a new file system has, and the names that start with ownPrefix.
 func checkEmpty(ctx context.Context, store objectstore.Store, ownPrefix string) error {
 	for entry, err := range store.List(ctx, "") {
-		if entry.Name != "lost+found" && (ownPrefix == "" || !strings.HasPrefix(entry.Name, ownPrefix)) {
-			return cmp.Or(err, fmt.Errorf("the backup directory %s is not empty: it holds %s", store, entry.Name))
+		if entry.Name != lostAndFoundName && !strings.HasPrefix(entry.Name, ownPrefix) {
+			return cmp.Or(err, newNotEmptyError(store, entry.Name))
 		}
 	}
 	return nil
@@ -79,31 +65,64 @@ func (s Source) selectCopyCount(memoryBytes int64) int {
 	return min(max(s.CopyCount, concurrentFileCount), max(int(memoryBytes/2/copyMemoryBytes), 1))
 }
 
-// write stores the rows of source, and completes the manifest.
-func (s *Snapshot) write(ctx context.Context, source Source, progress *bulk.Progress) error {
+func checkNoRestore(ctx context.Context, source *client.Snapshot) error {
 	readKeys := func(keys [][]byte) ([]client.Value, error) { return source.GetMany(ctx, keys) }
 	if restore, err := job.Find(readKeys, job.RestoreName); err != nil {
 		return err
 	} else if restore != nil {
 		return fmt.Errorf("the deployment holds an unfinished restore of %s: run `plimsoll restore` again", restore.Description)
 	}
-	s.FormatVersion, s.DeploymentID, s.ShardCount = formatVersion, source.DB.DeploymentID(), source.DB.ShardCount()
-	s.Timeline, s.Timestamp = source.ReadPoint().Timeline, source.ReadPoint().Timestamp
-	filesByShard := make([][]dataFile, s.ShardCount)
-	err := runConcurrently(ctx, s.ShardCount, source.selectCopyCount(machine.GetMemoryBytes()), func(ctx context.Context, shard int) (err error) {
-		series := fileSeries{store: s.store, namePrefix: fmt.Sprintf("shard-%04d", shard), shard: shard}
-		filesByShard[shard], err = series.copyRange(ctx, source, client.Range{}.InShard(shard), progress)
-		return err
-	})
+	return nil
+}
+
+// copyShards returns the files of the shards of part, and stores those that are missing.
+func (s *Snapshot) copyShards(ctx context.Context, source Source, part Part, progress *bulk.Progress) ([]dataFile, error) {
+	var shards []int
+	for shard := range source.DB.ShardCount() {
+		if part.includes(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	sizes, err := listSizes(ctx, s.store)
 	if err != nil {
+		return nil, err
+	}
+	filesByIndex := make([][]dataFile, len(shards))
+	var finished struct {
+		sync.Mutex
+		shardCount, byteCount int64
+	}
+	err = runConcurrently(ctx, len(shards), source.selectCopyCount(machine.GetMemoryBytes()), func(ctx context.Context, index int) (err error) {
+		series := fileSeries{store: s.store, namePrefix: fmt.Sprintf("%sshard-%04d", s.namePrefix, shards[index]), shard: shards[index], storedSizes: sizes}
+		if filesByIndex[index], err = series.copyRange(ctx, source, client.Range{}.InShard(series.shard), progress); err != nil {
+			return err
+		}
+		// Keys are hashed, so the shards have about the same size.
+		counts, _ := sumFiles(filesByIndex[index])
+		finished.Lock()
+		defer finished.Unlock()
+		finished.shardCount, finished.byteCount = finished.shardCount+1, finished.byteCount+counts.ByteCount
+		progress.SetTotalBytes(finished.byteCount / finished.shardCount * int64(len(shards)))
+		return nil
+	})
+	return slices.Concat(filesByIndex...), err
+}
+
+// write stores the rows of source, and completes the manifest.
+func (s *Snapshot) write(ctx context.Context, source Source, progress *bulk.Progress) (err error) {
+	if err := checkNoRestore(ctx, source.Snapshot); err != nil {
 		return err
 	}
-	keys, series := reconcile.KeyRange(), fileSeries{store: s.store, namePrefix: "reconciliation"}
+	s.FormatVersion, s.DeploymentID, s.ShardCount = formatVersion, source.DB.DeploymentID(), source.DB.ShardCount()
+	s.Timeline, s.Timestamp = source.ReadPoint().Timeline, source.ReadPoint().Timestamp
+	if s.Files, err = s.copyShards(ctx, source, Part{}, progress); err != nil {
+		return err
+	}
+	keys, series := reconcile.KeyRange(), fileSeries{store: s.store, namePrefix: s.namePrefix + "reconciliation"}
 	if s.ReconciliationFiles, err = series.copyRange(ctx, source, client.Range{Start: keys.Start, End: keys.End}, new(bulk.Progress)); err != nil {
 		return fmt.Errorf("back up the reconciliation log: %w", err)
 	}
-	s.Files = slices.Concat(filesByShard...)
-	s.Counts, s.CompressedBytes = s.sumFiles()
+	s.Counts, s.CompressedBytes = sumFiles(s.Files)
 	if err := s.checkFileSizes(ctx); err != nil {
 		return err
 	}
@@ -115,6 +134,8 @@ type fileSeries struct {
 	store      objectstore.Store
 	namePrefix string
 	shard      int
+	// storedSizes has the objects that other processes have written. It may be nil, since writing a file again is harmless.
+	storedSizes map[string]int64
 
 	writer recordfile.Writer
 	open   dataFile
@@ -123,6 +144,9 @@ type fileSeries struct {
 
 // copyRange returns the files with the rows of keys. A retry continues after the last stored file.
 func (f *fileSeries) copyRange(ctx context.Context, source Source, keys client.Range, progress *bulk.Progress) ([]dataFile, error) {
+	if err := f.adoptStoredFiles(ctx, progress); err != nil {
+		return nil, err
+	}
 	for failureTime := (time.Time{}); ; {
 		storedCount := len(f.closed)
 		if storedCount > 0 {
@@ -138,8 +162,36 @@ func (f *fileSeries) copyRange(ctx context.Context, source Source, keys client.R
 		if err := source.WaitToRetry(ctx, err, time.Since(failureTime)); err != nil {
 			return nil, err
 		}
+		progress.Add(bulk.Counts{RowCount: -f.open.RowCount, ByteCount: -f.open.ByteCount})
 		f.writer, f.open = recordfile.Writer{}, dataFile{}
 	}
+}
+
+// fileMetadata is the part of a dataFile that its header has too.
+type fileMetadata struct {
+	recordfile.Bounds
+	bulk.Counts
+}
+
+func (f *fileSeries) getNextName() string { return fmt.Sprintf("%s-%06d", f.namePrefix, len(f.closed)) }
+
+// adoptStoredFiles takes over the first files of the series, as far as storedSizes has them.
+func (f *fileSeries) adoptStoredFiles(ctx context.Context, progress *bulk.Progress) error {
+	for name := f.getNextName(); f.storedSizes[name] > 0; name = f.getNextName() {
+		reader, err := recordfile.Open(ctx, f.store, name)
+		if err != nil {
+			return err
+		}
+		var metadata fileMetadata
+		if err := json.Unmarshal(reader.Metadata(), &metadata); err != nil {
+			return fmt.Errorf("%s is %w: %w", f.store.Join(name), recordfile.ErrDamaged, err)
+		}
+		f.closed = append(f.closed, dataFile{
+			Name: name, Shard: f.shard, Bounds: metadata.Bounds, Counts: metadata.Counts, CompressedBytes: reader.GetFileBytes(), SHA256: reader.Checksum(),
+		})
+		progress.AddSkipped(metadata.Counts)
+	}
+	return nil
 }
 
 func (f *fileSeries) writeRows(ctx context.Context, source Source, keys client.Range, progress *bulk.Progress) error {
@@ -172,12 +224,13 @@ func (f *fileSeries) closeFile(ctx context.Context) error {
 	if f.open.RowCount == 0 {
 		return nil
 	}
-	contents, checksum, err := f.writer.Finish(nil)
+	metadata, _ := json.Marshal(fileMetadata{f.open.Bounds, f.open.Counts}) // Bytes and numbers cannot fail.
+	contents, checksum, err := f.writer.Finish(metadata)
 	if err != nil {
 		return err
 	}
 	file := f.open
-	file.Name, file.Shard = fmt.Sprintf("%s-%06d", f.namePrefix, len(f.closed)), f.shard
+	file.Name, file.Shard = f.getNextName(), f.shard
 	file.SHA256, file.CompressedBytes = checksum, int64(len(contents))
 	if err := f.store.Create(ctx, file.Name, contents); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +30,7 @@ const (
 	queuedSegmentCount = 4
 )
 
-// Part selects every Count-th shard of a backup, so that several processes can share a restore. It is a pflag.Value.
+// Part selects every Count-th shard of a backup, so that several processes can share its creation or its restore. It is a pflag.Value.
 type Part struct {
 	// Number is in [1, Count].
 	Number, Count int
@@ -73,6 +74,8 @@ func newLoader(state *State, restore *job.Job, clients []*client.Client, part Pa
 			l.sequences[shard] = bulk.NewSequence(cursor, batchBytes, progress)
 		}
 	}
+	counts, _ := sumFiles(slices.DeleteFunc(slices.Clone(state.Base.Files), func(file dataFile) bool { return !part.includes(file.Shard) }))
+	progress.SetTotalBytes(counts.ByteCount)
 	return l
 }
 

@@ -84,8 +84,8 @@ func (m *manifest) getLogLink() changelog.BaseLink {
 	return changelog.BaseLink{DeploymentID: m.DeploymentID, Chain: m.LogStart.Chain, Sequence: m.LogStart.Sequence, PreviousDigest: m.LogDigest}
 }
 
-func (m *manifest) sumFiles() (counts bulk.Counts, compressedBytes int64) {
-	for _, file := range m.Files {
+func sumFiles(files []dataFile) (counts bulk.Counts, compressedBytes int64) {
+	for _, file := range files {
 		counts = counts.Add(file.Counts)
 		compressedBytes += file.CompressedBytes
 	}
@@ -129,7 +129,7 @@ func openSnapshot(ctx context.Context, store objectstore.Store) (*Snapshot, erro
 }
 
 func (m *manifest) validate() error {
-	switch counts, _ := m.sumFiles(); {
+	switch counts, _ := sumFiles(m.Files); {
 	case m.FormatVersion < 1 || m.ShardCount < 1 || m.hasStreamFiles() && len(m.Files) != m.ShardCount || counts != m.Counts:
 		return fmt.Errorf("format_version, shard_count or the totals do not match its %d files", len(m.Files))
 	case m.FormatVersion == 2 && m.ReconciliationLog == nil:

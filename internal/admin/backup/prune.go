@@ -53,7 +53,8 @@ func (a *Archive) CountExpiredBases(last changelog.Header, retention time.Durati
 // Prune removes what is older than a base that it has just read in full and that covers the start of the
 // retention, and the bases up to the segment last that are marked as unfinished. It never removes
 // anything for being unknown or unreadable. The log goes last, so an interruption leaves no base without it.
-func (a *Archive) Prune(ctx context.Context, last changelog.Header, retention time.Duration) error {
+// An error from poll interrupts the read of the base, which the next call continues.
+func (a *Archive) Prune(ctx context.Context, last changelog.Header, retention time.Duration, poll func() error) error {
 	sequences, err := a.listBaseSequences(ctx)
 	if err != nil {
 		return err
@@ -63,7 +64,7 @@ func (a *Archive) Prune(ctx context.Context, last changelog.Header, retention ti
 	for _, index := range slices.Backward(a.listRetentionStarts(last, retention)) {
 		err := a.checkStored(ctx, a.Bases[index])
 		if err == nil && len(sequences) > 0 && sequences[0] < a.Bases[index].LogStart.Sequence {
-			err = a.Bases[index].checkContents(ctx)
+			err = a.Bases[index].checkContents(ctx, poll)
 		}
 		if err == nil {
 			retainedSequence, a.Bases = a.Bases[index].LogStart.Sequence, a.Bases[index:]

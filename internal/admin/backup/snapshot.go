@@ -21,6 +21,10 @@ const concurrentFileCount = 8
 type Snapshot struct {
 	manifest
 	store objectstore.Store
+	// namePrefix starts the names of the files that write stores.
+	namePrefix string
+	// isChecked marks the files that an interrupted checkContents has read.
+	isChecked []bool
 	// damage is what checkFileSizes or checkContents has found.
 	damage error
 }
@@ -49,12 +53,9 @@ func (s *Snapshot) readFile(ctx context.Context, file dataFile, filter recordfil
 
 // checkFileSizes finds missing and truncated files without reading any.
 func (s *Snapshot) checkFileSizes(ctx context.Context) error {
-	sizes := make(map[string]int64)
-	for entry, err := range s.store.List(ctx, "") {
-		if err != nil {
-			return err
-		}
-		sizes[entry.Name] = entry.Size
+	sizes, err := listSizes(ctx, s.store)
+	if err != nil {
+		return err
 	}
 	for _, file := range slices.Concat(s.Files, s.ReconciliationFiles) {
 		if sizes[file.Name] != file.CompressedBytes {
@@ -70,18 +71,37 @@ func (s *Snapshot) verifyFiles(ctx context.Context, progress *bulk.Progress) err
 	files := slices.Concat(s.Files, s.ReconciliationFiles)
 	return runConcurrently(ctx, len(files), concurrentFileCount, func(ctx context.Context, index int) error {
 		defer progress.Add(files[index].Counts)
-		return s.readFile(ctx, files[index], recordfile.KeyRange{}, func(recordfile.Record) error { return nil })
+		return s.verifyFile(ctx, files[index])
 	})
 }
 
-// checkContents is verifyFiles, but does not read a snapshot again that it has found damaged.
-func (s *Snapshot) checkContents(ctx context.Context) error {
+func (s *Snapshot) verifyFile(ctx context.Context, file dataFile) error {
+	return s.readFile(ctx, file, recordfile.KeyRange{}, func(recordfile.Record) error { return nil })
+}
+
+// checkContents is verifyFiles, but continues where its last call has failed, and does not read a snapshot again that it has found damaged.
+// It calls poll before each file, from any goroutine, and stops if that fails.
+func (s *Snapshot) checkContents(ctx context.Context, poll func() error) error {
 	if s.damage != nil {
 		return s.damage
 	}
-	err := s.verifyFiles(ctx, new(bulk.Progress))
+	files := slices.Concat(s.Files, s.ReconciliationFiles)
+	if s.isChecked == nil {
+		s.isChecked = make([]bool, len(files))
+	}
+	err := runConcurrently(ctx, len(files), concurrentFileCount, func(ctx context.Context, index int) (err error) {
+		if !s.isChecked[index] {
+			if err = poll(); err == nil {
+				err = s.verifyFile(ctx, files[index])
+			}
+			s.isChecked[index] = err == nil
+		}
+		return err
+	})
 	if errors.Is(err, recordfile.ErrDamaged) {
 		s.damage = err
+	} else if err == nil {
+		s.isChecked = nil
 	}
 	return err
 }

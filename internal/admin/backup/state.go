@@ -108,7 +108,7 @@ func (s *State) selectIntactBase(ctx context.Context, checksOnlySizes bool) (*St
 		if err := state.archive.checkStored(ctx, state.Base); err != nil || checksOnlySizes {
 			return err
 		}
-		return state.Base.checkContents(ctx)
+		return state.Base.checkContents(ctx, ctx.Err)
 	})
 	if state == nil {
 		return nil, err

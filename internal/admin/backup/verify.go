@@ -22,6 +22,7 @@ func Verify(ctx context.Context, store objectstore.Store, options RestoreOptions
 	if err != nil {
 		return Result{}, err
 	}
+	progress.SetTotalBytes(state.Base.ByteCount)
 	state, damage := state.findPassingState(ctx, func(state *State) error { return state.verifyFiles(ctx, progress) })
 	if state == nil {
 		return Result{}, damage

@@ -1,6 +1,9 @@
 package bulk
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Counts is an amount of data.
 type Counts struct {
@@ -10,7 +13,7 @@ type Counts struct {
 }
 
 // Progress accumulates Counts. It is safe for concurrent use.
-type Progress struct{ rowCount, byteCount, skippedRowCount, keptRowCount atomic.Int64 }
+type Progress struct{ rowCount, byteCount, skippedRowCount, keptRowCount, skippedBytes, totalBytes atomic.Int64 }
 
 // Add adds counts to the totals.
 func (p *Progress) Add(counts Counts) {
@@ -22,6 +25,20 @@ func (p *Progress) Add(counts Counts) {
 func (p *Progress) AddSkipped(counts Counts) {
 	p.Add(counts)
 	p.skippedRowCount.Add(counts.RowCount)
+	p.skippedBytes.Add(counts.ByteCount)
+}
+
+// SetTotalBytes sets the ByteCount that is expected at the end.
+func (p *Progress) SetTotalBytes(byteCount int64) { p.totalBytes.Store(byteCount) }
+
+// EstimateTimeLeft extrapolates from a run that has taken elapsed so far. It returns false if the total is unknown or has been reached.
+func (p *Progress) EstimateTimeLeft(elapsed time.Duration) (time.Duration, bool) {
+	doneBytes := p.byteCount.Load()
+	remainingBytes, transferredBytes := p.totalBytes.Load()-doneBytes, doneBytes-p.skippedBytes.Load()
+	if remainingBytes <= 0 || transferredBytes <= 0 {
+		return 0, false
+	}
+	return time.Duration(float64(elapsed) * float64(remainingBytes) / float64(transferredBytes)), true
 }
 
 // GetCounts returns the totals so far.

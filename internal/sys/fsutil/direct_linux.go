@@ -20,16 +20,26 @@ func SetDirectIO(file vfs.File, isDirect bool) bool {
 	return err == nil
 }
 
-// GetDirectIOAlignment returns the unit of direct reads and writes of file.
-func GetDirectIOAlignment(file vfs.File) int {
-	// Linux reports the alignment since 6.1, and supported no larger sectors before.
-	const defaultAlignment = 4096
+// GetDirectIOAlignment returns the unit of direct reads and writes of file, or 1 if it does not support them.
+func GetDirectIOAlignment(file vfs.File) int { return max(queryDirectIOAlignment(file), 1) }
+
+// queryDirectIOAlignment returns zero if file does not support direct I/O.
+func queryDirectIOAlignment(file vfs.File) int {
 	if file.Fd() == vfs.InvalidFd {
-		return 1
+		return 0
 	}
 	var status unix.Statx_t
-	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
-	if err != nil || status.Dio_offset_align == 0 {
+	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status); err != nil {
+		status.Mask = 0
+	}
+	return decodeDirectIOAlignment(&status)
+}
+
+// decodeDirectIOAlignment tells a reported zero from no report. With a zero, ext4 accepts O_DIRECT and still buffers the I/O.
+func decodeDirectIOAlignment(status *unix.Statx_t) int {
+	// Linux reports the alignment since 6.1, and supported no larger sectors before.
+	const defaultAlignment = 4096
+	if status.Mask&unix.STATX_DIOALIGN == 0 {
 		return defaultAlignment
 	}
 	return int(status.Dio_offset_align)
@@ -38,5 +48,6 @@ func GetDirectIOAlignment(file vfs.File) int {
 // EnableDirectIO is SetDirectIO for a caller whose reads and writes are multiples of alignment.
 // It returns false if the device needs a larger unit, for which the kernel would accept the flag and refuse the I/O.
 func EnableDirectIO(file vfs.File, alignment int) bool {
-	return GetDirectIOAlignment(file) <= alignment && SetDirectIO(file, true)
+	required := queryDirectIOAlignment(file)
+	return required > 0 && required <= alignment && SetDirectIO(file, true)
 }

@@ -25,3 +25,9 @@ func TestDirectIOStaysOffIfTheDeviceNeedsLargerUnits(t *testing.T) {
 	require.Equal(t, isEnabled, isDirect())
 	require.Equal(t, SetDirectIO(file, true), isEnabled, "whether the file system supports direct I/O")
 }
+
+func TestReportedAlignmentOfZeroMeansNoDirectIO(t *testing.T) {
+	require.Zero(t, decodeDirectIOAlignment(&unix.Statx_t{Mask: unix.STATX_DIOALIGN}))
+	require.Equal(t, 512, decodeDirectIOAlignment(&unix.Statx_t{Mask: unix.STATX_DIOALIGN, Dio_offset_align: 512}))
+	require.Equal(t, 4096, decodeDirectIOAlignment(&unix.Statx_t{}))
+}

@@ -21,6 +21,8 @@ const (
 	copyRetryTimeout = 10 * time.Minute
 )
 
+var errBaseRequired = errors.New("the log has no base")
+
 // baseWriter adds and removes the bases of the archive, whose catalog it owns.
 type baseWriter struct {
 	db      *client.Client
@@ -29,6 +31,8 @@ type baseWriter struct {
 	status  *status
 	// isPruned is false while the store may hold an incomplete base, or an incomplete removal.
 	isPruned bool
+	// hasBaseFailed describes the last call of addBaseIfDue.
+	hasBaseFailed bool
 }
 
 // maintainBases starts after this process's first segment, which a second writer does not get past.
@@ -40,7 +44,8 @@ func (w *baseWriter) maintainBases(ctx context.Context) error {
 			return err
 		}
 		if err = w.pruneIfDue(ctx, last); last.Sequence > previous.Sequence {
-			err = errors.Join(err, w.addBaseIfDue(ctx, last))
+			baseErr := w.addBaseIfDue(ctx, last)
+			err, w.hasBaseFailed = errors.Join(err, baseErr), baseErr != nil
 		}
 		if previous = last; err == nil {
 			delay = retryInterval
@@ -56,8 +61,16 @@ func (w *baseWriter) pruneIfDue(ctx context.Context, last changelog.Header) erro
 	if w.isPruned && w.archive.CountExpiredBases(last, w.options.getPrunedAge()) == 0 {
 		return nil
 	}
-	err := w.archive.Prune(ctx, last, w.options.getPrunedAge())
-	w.isPruned = err == nil
+	err := w.archive.Prune(ctx, last, w.options.getPrunedAge(), func() error {
+		// Reading a base takes hours. If the new base has failed, it may need the space of the old ones.
+		if newest, _ := w.status.waitForSegment(ctx, 0); !w.status.hasBase(newest.Chain) && !w.hasBaseFailed && w.archive.CanAddBaseAfter(newest) {
+			return errBaseRequired
+		}
+		return nil
+	})
+	if w.isPruned = err == nil; errors.Is(err, errBaseRequired) {
+		return nil
+	}
 	return err
 }
 

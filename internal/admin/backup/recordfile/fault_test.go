@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/continuous"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
@@ -41,7 +40,7 @@ func TestEncoderFaultFailsTheBackup(t *testing.T) {
 			t.Errorf("the failed backup in %s is restorable", store)
 		}
 	}
-	_, err = backup.Create(ctx, db, root.Join("single"), client.SnapshotOptions{}, new(bulk.Progress))
+	_, err = backup.Create(ctx, db, root.Join("single"), backup.CreateOptions{}, new(bulk.Progress))
 	requireFailure(root.Join("single"), err)
 
 	options := continuous.Options{Retention: time.Hour, BaseInterval: time.Hour, SegmentInterval: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler)}

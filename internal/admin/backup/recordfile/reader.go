@@ -72,6 +72,15 @@ func (r *Reader) readHeader(ctx context.Context) error {
 // Metadata returns what was passed to Writer.Finish.
 func (r *Reader) Metadata() json.RawMessage { return r.header.Metadata }
 
+// GetFileBytes returns the size that the file has according to its header.
+func (r *Reader) GetFileBytes() int64 {
+	if len(r.header.Blocks) == 0 {
+		return r.bodyOffset
+	}
+	last := r.header.Blocks[len(r.header.Blocks)-1]
+	return r.bodyOffset + last.Offset + last.Length
+}
+
 // Checksum returns the SHA-256 of the header, which has the checksums of the blocks.
 func (r *Reader) Checksum() string { return r.checksum }
 
