@@ -25,26 +25,6 @@ const locationHelp = `
 
 LOCATION is a directory or s3://BUCKET/PREFIX, optionally with ?endpoint=URL&region=NAME.`
 
-// storeRetryTimeout is how long a command outlasts errors of an object store.
-const storeRetryTimeout = 10 * time.Minute
-
-// runWithStore returns the RunE of a command whose argument is a LOCATION.
-func (a *app) runWithStore(action func(*cobra.Command, objectstore.Store) error) func(*cobra.Command, []string) error {
-	return func(command *cobra.Command, arguments []string) error {
-		store, err := objectstore.Open(arguments[0])
-		if err != nil {
-			return err
-		}
-		// A continuous backup never gives up, and shows each failure in its log and metrics.
-		if isContinuous, _ := command.Flags().GetBool(continuousFlag); !isContinuous {
-			store = objectstore.WithRetries(store, objectstore.RetryPolicy{Timeout: storeRetryTimeout, OnRetry: a.reportRetry})
-		}
-		return action(command, store)
-	}
-}
-
-func (a *app) reportRetry(err error) { a.reportProgress("retrying after an error: %v", err) }
-
 func newBackupCommand(a *app) *cobra.Command {
 	var isContinuous bool
 	var metrics metricsFlags
@@ -88,6 +68,7 @@ With --continuous, keep running and store every commit too, for "restore --to" a
 	command.Flags().BoolVar(&isContinuous, continuousFlag, false, "keep the backup current until interrupted")
 	source.register(command, "read from the standby site (the default with --continuous, which falls back to the primary)")
 	command.Flags().Var(&part, "part", "copy only part I of N; the last part to finish completes the backup")
+	addStoreFlags(command.Flags())
 	command.Flags().AddFlagSet(continuousFlags)
 	command.MarkFlagsMutuallyExclusive(continuousFlag, "part")
 	return command

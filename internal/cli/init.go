@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -18,7 +19,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/server"
 )
 
 const (
@@ -65,7 +65,8 @@ type initResult struct {
 func newInitCommand(a *app) *cobra.Command {
 	var deployment deploymentFlags
 	var nodeID uint16
-	deploymentFlagSet := deployment.newFlagSet()
+	var seed seedFlags
+	deploymentFlagSet, seedFlagSet := deployment.newFlagSet(), seed.newFlagSet()
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a deployment's configuration, certificates and data directories",
@@ -77,7 +78,11 @@ addresses, also initialize every data directory.
 
 With --node, initialize that node's data directory. Do this once per node, on its
 machine, before the deployment first starts. Do not do it for a node that replaces
-a lost disk or joins later: start that node on an empty directory.`,
+a lost disk or joins later: start that node on an empty directory.
+
+With --from-backup, a node's shards start with the rows of a backup, which is much
+faster than a restore. Pass the same backup to every node of both sites, start them,
+and then run "restore". After an interruption, run it again with --node: it resumes.`,
 		Example: `  plimsoll init --dir deployment --primary-hosts a1,a2,a3 --standby-hosts b1 --witness c1
   plimsoll init --config /etc/plimsoll/plimsoll.toml --node 1`,
 		Args: cobra.NoArgs,
@@ -88,24 +93,32 @@ a lost disk or joins later: start that node on an empty directory.`,
 			}
 			_, err = os.Stat(path)
 			hasNodeFlag := command.Flags().Changed("node")
+			if name := findChangedFlag(seedFlagSet); name != "" && seed.location == "" {
+				return fmt.Errorf("--%s needs --%s", name, fromBackupFlag)
+			}
+			if command.Flags().Changed(fromBackupFlag) && (seed.location == "" || !hasNodeFlag && (err == nil || !deployment.isOneMachine())) {
+				return fmt.Errorf("--%s needs a location, and --node unless it creates a deployment on loopback", fromBackupFlag)
+			}
 			if err != nil && !hasNodeFlag {
-				return a.createDeployment(path, deployment)
+				return a.createDeployment(command.Context(), path, deployment, seed)
 			}
 			if name := findChangedFlag(deploymentFlagSet); name != "" {
 				return fmt.Errorf("--%s applies only when the configuration is created, not with --node or an existing %s", name, path)
 			}
 			if hasNodeFlag {
-				return a.initializeNode(path, kv.NodeID(nodeID))
+				return a.initializeNode(command.Context(), path, kv.NodeID(nodeID), seed)
 			}
 			return a.createMissingCertificates(path)
 		},
 	}
 	command.Flags().AddFlagSet(deploymentFlagSet)
+	command.Flags().AddFlagSet(seedFlagSet)
+	command.Flags().StringVar(&seed.location, fromBackupFlag, "", "start with the rows of the backup at `location`")
 	command.Flags().Uint16Var(&nodeID, "node", 0, "initialize the data directory of the node with this `ID`")
 	return command
 }
 
-func (a *app) createDeployment(path string, flags deploymentFlags) error {
+func (a *app) createDeployment(ctx context.Context, path string, flags deploymentFlags, seed seedFlags) error {
 	if len(flags.primaryHosts) == 0 && len(flags.standbyHosts) == 0 {
 		flags.primaryHosts = slices.Repeat([]string{"127.0.0.1"}, localcluster.DefaultNodeCount)
 		flags.standbyHosts = flags.primaryHosts
@@ -129,10 +142,8 @@ func (a *app) createDeployment(path string, flags deploymentFlags) error {
 	if flags.isOneMachine() {
 		initialized = config.NodeIDs(cfg.Nodes)
 	}
-	for _, id := range initialized {
-		if err := server.Initialize(cfg, id); err != nil {
-			return fmt.Errorf("initialize node %d: %w", id, err)
-		}
+	if err := a.initializeNodes(ctx, cfg, initialized, seed); err != nil {
+		return err
 	}
 	return a.printDeployment(path, cfg, initialized)
 }
@@ -200,7 +211,7 @@ func (a *app) createMissingCertificates(path string) error {
 	return a.printDeployment(path, cfg, []kv.NodeID{})
 }
 
-func (a *app) initializeNode(path string, id kv.NodeID) error {
+func (a *app) initializeNode(ctx context.Context, path string, id kv.NodeID, seed seedFlags) error {
 	cfg, err := a.loadConfig()
 	if err != nil {
 		return err
@@ -209,7 +220,7 @@ func (a *app) initializeNode(path string, id kv.NodeID) error {
 	if err != nil {
 		return err
 	}
-	if err := server.Initialize(cfg, id); err != nil {
+	if err := a.initializeNodes(ctx, cfg, []kv.NodeID{id}, seed); err != nil {
 		return err
 	}
 	result := initResult{path, cfg.DeploymentID, cfg.Security.TLSDirectory, []kv.NodeID{id}}

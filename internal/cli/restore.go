@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
@@ -25,7 +26,7 @@ func newRestoreCommand(a *app) *cobra.Command {
 		Short: "Load a backup into an empty deployment",
 		Long: `Load a backup into a running, empty deployment. Keep applications away until it has
 finished. It succeeds only once both sites have every row. After an interruption or a
-failover, run it again: it resumes.` + locationHelp,
+failover, run it again: it resumes. It also finishes what "init --from-backup" has begun.` + locationHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: a.runWithStore(func(command *cobra.Command, store objectstore.Store) error {
 			switch {
@@ -41,16 +42,22 @@ failover, run it again: it resumes.` + locationHelp,
 			})
 		}),
 	}
-	command.Flags().Var(pointFlag{&options.To}, "to", "restore a continuous backup to this RFC 3339 time or timestamp:N@TIME (default: the latest)")
-	command.Flags().BoolVar(&options.IncludesLostCommits, "include-lost-commits", false, "permit a state with commits that a promotion or restored disks have lost since")
 	command.Flags().BoolVar(&options.OverwritesLaterWrites, "overwrite", false, "resume although clients have written since the interruption")
+	registerStateFlags(command.Flags(), &options, "restore a continuous backup to this RFC 3339 time or timestamp:N@TIME (default: the latest)")
 	command.Flags().Var(&options.Part, "part", "load only part I of N; after all parts, run the command without --part")
 	addJobFlags(command)
+	addStoreFlags(command.Flags())
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only verify all files of the backup, or those that --to needs; needs no deployment")
 	command.Flags().BoolVar(&list, "list", false, "only list the periods that a continuous backup covers; needs no deployment")
 	command.MarkFlagsMutuallyExclusive("list", "dry-run", "part")
 	command.MarkFlagsMutuallyExclusive("list", "to")
 	return command
+}
+
+// registerStateFlags adds the flags that select a state of a continuous backup.
+func registerStateFlags(flags *pflag.FlagSet, options *backup.RestoreOptions, pointUsage string) {
+	flags.Var(pointFlag{&options.To}, "to", pointUsage)
+	flags.BoolVar(&options.IncludesLostCommits, "include-lost-commits", false, "permit a state with commits that a promotion or restored disks have lost since")
 }
 
 func (a *app) runRestore(ctx context.Context, target job.Target, store objectstore.Store, options backup.RestoreOptions) error {

@@ -50,6 +50,7 @@ With --output json, each listed row is one line, and the totals are the last.` +
 	command.Flags().Var(pointFlag{&options.From}, "from", "start of the window: an RFC 3339 time or timestamp:N@TIME")
 	command.Flags().Var(pointFlag{&options.To}, "to", "end of the window, inclusive")
 	addJobFlags(command)
+	addStoreFlags(command.Flags())
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "write nothing, and also list the rows that would be reverted")
 	command.Flags().BoolVar(&options.IgnoresGaps, "ignore-gaps", false, "restore a deleted row even if a gap of the log hides whether it was written and deleted again")
 	command.Flags().BoolVar(&options.AllowsPartialTransactions, "allow-partial-transactions", false, "revert the rows under the prefix even if their transactions have written other keys too")

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/server/node"
+	"github.com/jinhai-freight/plimsoll/internal/server/seed"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/restorecheck"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -68,6 +70,11 @@ type dataDirectory struct {
 // of the site's groups, or finishes an interrupted call. It cannot know that the node has not had an earlier disk,
 // so those replicas vote only once all other voters have reported their logs.
 func Initialize(deployment *config.Config, id kv.NodeID) error {
+	return InitializeWithRows(context.Background(), deployment, id, nil)
+}
+
+// InitializeWithRows is Initialize for replicas that start with the rows of source, unless that is nil.
+func InitializeWithRows(ctx context.Context, deployment *config.Config, id kv.NodeID, source seed.Source) error {
 	self, err := deployment.FindNode(id)
 	if err != nil {
 		return err
@@ -76,6 +83,9 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 		return fmt.Errorf("node %d has joins_later set, so it starts with an empty data directory", id)
 	}
 	initial := newInitialSettings(deployment, self)
+	if source != nil {
+		initial.Seed = fmt.Sprintf("%016x", source.GetID())
+	}
 	directory, err := lockDataDirectory(deployment, self, initial)
 	if err != nil {
 		return err
@@ -84,6 +94,11 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 	if !directory.isInitializing() {
 		return fmt.Errorf("data directory %s is %w", directory.path, ErrAlreadyInitialized)
 	}
+	state := control.NewInitialState(deployment, self.Site)
+	stagedName, err := directory.stageReplicas(ctx, source, deployment, state)
+	if err != nil {
+		return err
+	}
 	if err := os.RemoveAll(directory.joinPath(logDirectoryName)); err != nil {
 		return err
 	}
@@ -91,14 +106,23 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 	if err != nil {
 		return err
 	}
-	batch := node.Bootstrap(id, control.NewInitialState(deployment, self.Site))
+	batch := node.Bootstrap(id, state)
 	for _, update := range batch.Updates {
 		batch.Metadata = append(batch.Metadata, multiraft.MarkSuspect(update.Group))
 	}
 	if err := errors.Join(appendDurably(log, batch), log.Close()); err != nil {
 		return err
 	}
-	directory.identity.Initial, directory.identity.IsInitializing = initial, false
+	if directory.identity.Initial = initial; stagedName != "" {
+		// The base directory ends the initialization, so the identity must be final before it appears.
+		if err := directory.writeIdentity(directory.identity); err != nil {
+			return err
+		}
+		if err := replaceDirectory(directory.joinPath(stagedName), directory.joinPath(baseDirectoryName)); err != nil {
+			return err
+		}
+	}
+	directory.identity.IsInitializing = false
 	return directory.writeIdentity(directory.identity)
 }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -26,6 +27,8 @@ type initialSettings struct {
 	Members      []kv.NodeID `json:"members"`
 	// DomainHash covers the members' failure domains. It is zero without any.
 	DomainHash uint64 `json:"failure_domain_hash,omitempty"`
+	// Seed is the ID of the rows that the replicas started with. It is empty without any.
+	Seed string `json:"seed,omitempty"`
 }
 
 func newInitialSettings(deployment *config.Config, self config.Node) *initialSettings {
@@ -50,7 +53,12 @@ func (i identity) listFixedSettings() []transport.FixedSetting {
 	if len(i.Initial.Members) > maxListedMemberCount {
 		members = fmt.Sprintf("%d nodes with hash %016x", len(i.Initial.Members), xxhash.Sum64String(members))
 	}
+	if i.Initial.Seed != "" {
+		// A site without rows can be refilled by the other one, so only two backups conflict across sites.
+		settings = append(settings, transport.FixedSetting{Name: "the state of --from-backup", Value: i.Initial.Seed})
+	}
 	return append(settings,
+		transport.FixedSetting{Name: "--from-backup", Value: cmp.Or(i.Initial.Seed, "none"), IsPerSite: true},
 		transport.FixedSetting{Name: "the initial sites.role", Value: string(i.Initial.Role), IsPerSite: true},
 		transport.FixedSetting{Name: "the initial sites.replica_count", Value: strconv.Itoa(i.Initial.ReplicaCount), IsPerSite: true},
 		transport.FixedSetting{Name: "the hash of the initial nodes.failure_domain", Value: strconv.FormatUint(i.Initial.DomainHash, 16), IsPerSite: true},

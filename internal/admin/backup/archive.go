@@ -65,6 +65,9 @@ func OpenArchive(ctx context.Context, store objectstore.Store) (*Archive, error)
 		}
 		if err == nil {
 			a.Bases, a.listStart = append(a.Bases, base), sequence
+		} else if errors.Is(err, objectstore.ErrWrongKey) && sequence == sequences[len(sequences)-1] {
+			// An older base may need a key that has been retired.
+			return nil, err
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			a.UnreadableBases = append(a.UnreadableBases, UnreadableBase{sequence, err})
 		} else if err := a.classifyBaseWithoutManifest(ctx, sequence); err != nil {

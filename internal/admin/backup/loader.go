@@ -63,10 +63,13 @@ type loader struct {
 	progress *bulk.Progress
 	// sequences is indexed by shard, and nil for those of other parts.
 	sequences []*bulk.Sequence
+	// hasBase means that the deployment was initialized with a Seed.
+	hasBase bool
 }
 
 func newLoader(state *State, restore *job.Job, clients []*client.Client, part Part, progress *bulk.Progress) *loader {
 	l := &loader{state: state, progress: progress, sequences: make([]*bulk.Sequence, state.Base.ShardCount)}
+	l.hasBase = kv.Timestamp(restore.GetStartTimestamp()) == kv.SeedTimestamp
 	for shard := range l.sequences {
 		if part.includes(shard) {
 			cursor := restore.OpenCursor(shard%restore.DB().ShardCount(), shard)
@@ -95,7 +98,7 @@ func (l *loader) loadBase(ctx context.Context, shard int) error {
 		if file.Shard != shard {
 			continue
 		}
-		if uint64(index) < sequence.GetFirstPendingPart() {
+		if l.hasBase || uint64(index) < sequence.GetFirstPendingPart() {
 			l.progress.AddSkipped(file.Counts)
 			continue
 		}

@@ -70,11 +70,15 @@ func (s *restoredState) startJob(ctx context.Context, target job.Target) (*job.J
 	if err := s.Base.checkBeforeRestore(ctx); err != nil {
 		return nil, err
 	}
+	return job.Start(ctx, target, s.getJobDefinition(), s.checkTarget)
+}
+
+func (s *restoredState) getJobDefinition() job.Definition {
 	definition := job.Definition{Name: job.RestoreName, Description: s.identity}
 	if !s.requested.IsZero() {
 		definition.Description += requestSeparator + s.requested.String()
 	}
-	return job.Start(ctx, target, definition, s.checkTarget)
+	return definition
 }
 
 // requireNoLaterWrite guards a resumed restore, whose remaining rows and Adds would replace or change a client's.

@@ -79,8 +79,9 @@ func Start(ctx context.Context, target Target, definition Definition, preconditi
 		if job.isResumed = unfinished != nil; job.isResumed {
 			return job.loadCursors(txn)
 		}
-		job.header.key = []byte(kv.JobKeyPrefix + definition.Name)
-		txn.Put(job.header.key, []byte(definition.Description))
+		key, value := EncodeHeader(definition)
+		job.header.key = key
+		txn.Put(key, value)
 		// A run of release 148423d may have created cursors after its job had ended.
 		return deleteCursors(txn, job.header.key)
 	})
@@ -89,6 +90,11 @@ func Start(ctx context.Context, target Target, definition Definition, preconditi
 	}
 	job.header.version = cmp.Or(job.header.version, result.CommitTimestamp)
 	return job, nil
+}
+
+// EncodeHeader returns the row that makes definition an unfinished job without progress.
+func EncodeHeader(definition Definition) (key, value []byte) {
+	return []byte(kv.JobKeyPrefix + definition.Name), []byte(definition.Description)
 }
 
 func requireNoRestore(txn *client.Txn) error {

@@ -34,7 +34,7 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 	if int(report.Shard) >= len(table) {
 		return
 	}
-	entry := &table[report.Shard]
+	entry, report := &table[report.Shard], omitSeed(report)
 	order := cmp.Or(
 		cmp.Compare(report.Term, entry.GetTerm()),
 		cmp.Compare(report.ModeVersion, entry.GetModeVersion()),
@@ -120,7 +120,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, r
 		shards.HasUnreadOutageLog = shards.HasUnreadOutageLog || !entry.IsReadingOutageLog && state.FindOpenOutageLog(shard) != nil
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
-		shards.HasData = shards.HasData || entry.ResolvedTimestamp != 0 || entry.LastCommitTimestamp != 0
+		shards.HasData = shards.HasData || entry.ResolvedTimestamp != 0 || kv.Timestamp(entry.LastCommitTimestamp) > kv.SeedTimestamp
 		shards.LostBatchCount += int(entry.LostBatchCount)
 		shards.Floor = max(shards.Floor, kv.Timestamp(entry.FloorTimestamp))
 		if entry.Refill == wire.Refill_REFILL_FETCHING {

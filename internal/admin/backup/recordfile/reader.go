@@ -20,7 +20,7 @@ const (
 )
 
 // ErrDamaged matches the errors of a file whose contents are invalid.
-var ErrDamaged = errors.New("damaged")
+var ErrDamaged = objectstore.ErrDamaged
 
 // Reader reads one file. It is safe for concurrent use.
 type Reader struct {
