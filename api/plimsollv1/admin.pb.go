@@ -2071,7 +2071,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x1capi/plimsollv1/compact.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
+	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x1capi/plimsollv1/compact.proto\x1a\x1aapi/plimsollv1/image.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xe2\x11\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
@@ -2271,13 +2271,14 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure2\xb2\v\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure2\xf8\v\n" +
 	"\x05Admin\x12C\n" +
 	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
 	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01\x12S\n" +
 	"\fReformGroups\x12 .plimsoll.v1.ReformGroupsRequest\x1a!.plimsoll.v1.ReformGroupsResponse\x12Y\n" +
 	"\x0eCollectDigests\x12\".plimsoll.v1.CollectDigestsRequest\x1a#.plimsoll.v1.CollectDigestsResponse\x12U\n" +
-	"\rCompactTables\x12!.plimsoll.v1.CompactTablesRequest\x1a\x1f.plimsoll.v1.CompactionProgress0\x01\x12V\n" +
+	"\rCompactTables\x12!.plimsoll.v1.CompactTablesRequest\x1a\x1f.plimsoll.v1.CompactionProgress0\x01\x12D\n" +
+	"\tReadImage\x12\x1d.plimsoll.v1.ReadImageRequest\x1a\x16.plimsoll.v1.ImagePart0\x01\x12V\n" +
 	"\rListSnapshots\x12!.plimsoll.v1.ListSnapshotsRequest\x1a\".plimsoll.v1.ListSnapshotsResponse\x12_\n" +
 	"\x10ReleaseSnapshots\x12$.plimsoll.v1.ReleaseSnapshotsRequest\x1a%.plimsoll.v1.ReleaseSnapshotsResponse\x12k\n" +
 	"\x14ListLostTransactions\x12(.plimsoll.v1.ListLostTransactionsRequest\x1a).plimsoll.v1.ListLostTransactionsResponse\x12k\n" +
@@ -2331,27 +2332,29 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*AutoFailover)(nil),                     // 24: plimsoll.v1.AutoFailover
 	(*ProcedureRequest)(nil),                 // 25: plimsoll.v1.ProcedureRequest
 	(*CompactTablesRequest)(nil),             // 26: plimsoll.v1.CompactTablesRequest
-	(*ListSnapshotsRequest)(nil),             // 27: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 28: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 29: plimsoll.v1.ListLostTransactionsRequest
-	(*FindLostTransactionsRequest)(nil),      // 30: plimsoll.v1.FindLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 31: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 32: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 33: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 34: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 35: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 36: plimsoll.v1.RecordCommandRequest
-	(*CompactionProgress)(nil),               // 37: plimsoll.v1.CompactionProgress
-	(*ListSnapshotsResponse)(nil),            // 38: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 39: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 40: plimsoll.v1.ListLostTransactionsResponse
-	(*FindLostTransactionsResponse)(nil),     // 41: plimsoll.v1.FindLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 42: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 43: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 44: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 45: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 46: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 47: plimsoll.v1.RecordCommandResponse
+	(*ReadImageRequest)(nil),                 // 27: plimsoll.v1.ReadImageRequest
+	(*ListSnapshotsRequest)(nil),             // 28: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 29: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 30: plimsoll.v1.ListLostTransactionsRequest
+	(*FindLostTransactionsRequest)(nil),      // 31: plimsoll.v1.FindLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 32: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 33: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 34: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 35: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 36: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 37: plimsoll.v1.RecordCommandRequest
+	(*CompactionProgress)(nil),               // 38: plimsoll.v1.CompactionProgress
+	(*ImagePart)(nil),                        // 39: plimsoll.v1.ImagePart
+	(*ListSnapshotsResponse)(nil),            // 40: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 41: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 42: plimsoll.v1.ListLostTransactionsResponse
+	(*FindLostTransactionsResponse)(nil),     // 43: plimsoll.v1.FindLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 44: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 45: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 46: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 47: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 48: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 49: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	20, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -2380,33 +2383,35 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	14, // 23: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
 	17, // 24: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
 	26, // 25: plimsoll.v1.Admin.CompactTables:input_type -> plimsoll.v1.CompactTablesRequest
-	27, // 26: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	28, // 27: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	29, // 28: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	30, // 29: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
-	31, // 30: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	32, // 31: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	33, // 32: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	34, // 33: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	35, // 34: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	36, // 35: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 36: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	21, // 37: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	15, // 38: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	18, // 39: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	37, // 40: plimsoll.v1.Admin.CompactTables:output_type -> plimsoll.v1.CompactionProgress
-	38, // 41: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	39, // 42: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	40, // 43: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	41, // 44: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
-	42, // 45: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	43, // 46: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	44, // 47: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	45, // 48: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	46, // 49: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	47, // 50: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	36, // [36:51] is the sub-list for method output_type
-	21, // [21:36] is the sub-list for method input_type
+	27, // 26: plimsoll.v1.Admin.ReadImage:input_type -> plimsoll.v1.ReadImageRequest
+	28, // 27: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	29, // 28: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	30, // 29: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	31, // 30: plimsoll.v1.Admin.FindLostTransactions:input_type -> plimsoll.v1.FindLostTransactionsRequest
+	32, // 31: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	33, // 32: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	34, // 33: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	35, // 34: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	36, // 35: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	37, // 36: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 37: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	21, // 38: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	15, // 39: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	18, // 40: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	38, // 41: plimsoll.v1.Admin.CompactTables:output_type -> plimsoll.v1.CompactionProgress
+	39, // 42: plimsoll.v1.Admin.ReadImage:output_type -> plimsoll.v1.ImagePart
+	40, // 43: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	41, // 44: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	42, // 45: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	43, // 46: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
+	44, // 47: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	45, // 48: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	46, // 49: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	47, // 50: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	48, // 51: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	49, // 52: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	37, // [37:53] is the sub-list for method output_type
+	21, // [21:37] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -2420,6 +2425,7 @@ func file_api_plimsollv1_admin_proto_init() {
 	file_api_plimsollv1_audit_proto_init()
 	file_api_plimsollv1_autofailover_proto_init()
 	file_api_plimsollv1_compact_proto_init()
+	file_api_plimsollv1_image_proto_init()
 	file_api_plimsollv1_kv_proto_init()
 	file_api_plimsollv1_procedure_proto_init()
 	file_api_plimsollv1_reconcile_proto_init()

@@ -24,6 +24,7 @@ const (
 	Admin_ReformGroups_FullMethodName              = "/plimsoll.v1.Admin/ReformGroups"
 	Admin_CollectDigests_FullMethodName            = "/plimsoll.v1.Admin/CollectDigests"
 	Admin_CompactTables_FullMethodName             = "/plimsoll.v1.Admin/CompactTables"
+	Admin_ReadImage_FullMethodName                 = "/plimsoll.v1.Admin/ReadImage"
 	Admin_ListSnapshots_FullMethodName             = "/plimsoll.v1.Admin/ListSnapshots"
 	Admin_ReleaseSnapshots_FullMethodName          = "/plimsoll.v1.Admin/ReleaseSnapshots"
 	Admin_ListLostTransactions_FullMethodName      = "/plimsoll.v1.Admin/ListLostTransactions"
@@ -57,6 +58,8 @@ type AdminClient interface {
 	// CompactTables removes deleted and overwritten values from the tables of this node, and reports its progress
 	// until their files are gone. Cancelling the call stops it. Call it on every node of both sites.
 	CompactTables(ctx context.Context, in *CompactTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CompactionProgress], error)
+	// ReadImage returns the verified tables that this node has for one shard of a pinned snapshot.
+	ReadImage(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ImagePart], error)
 	// ListSnapshots returns the snapshots that are pinned on this node.
 	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
 	// ReleaseSnapshots releases snapshots on this node. Call it on every node of their site.
@@ -155,6 +158,25 @@ func (c *adminClient) CompactTables(ctx context.Context, in *CompactTablesReques
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_CompactTablesClient = grpc.ServerStreamingClient[CompactionProgress]
+
+func (c *adminClient) ReadImage(ctx context.Context, in *ReadImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ImagePart], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[2], Admin_ReadImage_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadImageRequest, ImagePart]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ReadImageClient = grpc.ServerStreamingClient[ImagePart]
 
 func (c *adminClient) ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -277,6 +299,8 @@ type AdminServer interface {
 	// CompactTables removes deleted and overwritten values from the tables of this node, and reports its progress
 	// until their files are gone. Cancelling the call stops it. Call it on every node of both sites.
 	CompactTables(*CompactTablesRequest, grpc.ServerStreamingServer[CompactionProgress]) error
+	// ReadImage returns the verified tables that this node has for one shard of a pinned snapshot.
+	ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[ImagePart]) error
 	// ListSnapshots returns the snapshots that are pinned on this node.
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
 	// ReleaseSnapshots releases snapshots on this node. Call it on every node of their site.
@@ -322,6 +346,9 @@ func (UnimplementedAdminServer) CollectDigests(context.Context, *CollectDigestsR
 }
 func (UnimplementedAdminServer) CompactTables(*CompactTablesRequest, grpc.ServerStreamingServer[CompactionProgress]) error {
 	return status.Error(codes.Unimplemented, "method CompactTables not implemented")
+}
+func (UnimplementedAdminServer) ReadImage(*ReadImageRequest, grpc.ServerStreamingServer[ImagePart]) error {
+	return status.Error(codes.Unimplemented, "method ReadImage not implemented")
 }
 func (UnimplementedAdminServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
@@ -449,6 +476,17 @@ func _Admin_CompactTables_Handler(srv interface{}, stream grpc.ServerStream) err
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_CompactTablesServer = grpc.ServerStreamingServer[CompactionProgress]
+
+func _Admin_ReadImage_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadImageRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).ReadImage(m, &grpc.GenericServerStream[ReadImageRequest, ImagePart]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ReadImageServer = grpc.ServerStreamingServer[ImagePart]
 
 func _Admin_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListSnapshotsRequest)
@@ -699,6 +737,11 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "CompactTables",
 			Handler:       _Admin_CompactTables_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadImage",
+			Handler:       _Admin_ReadImage_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -13,20 +13,24 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/continuous"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 )
 
-const continuousFlag = "continuous"
+const (
+	continuousFlag = "continuous"
+	backedUpVerb   = "backed up"
+)
 
 const locationHelp = `
 
 LOCATION is a directory or s3://BUCKET/PREFIX, optionally with ?endpoint=URL&region=NAME.`
 
 func newBackupCommand(a *app) *cobra.Command {
-	var isContinuous bool
+	var isContinuous, copiesTables bool
 	var metrics metricsFlags
 	var source sourceFlags
 	var part backup.Part
@@ -47,6 +51,12 @@ With --continuous, keep running and store every commit too, for "restore --to" a
 "undo". After a restart, it continues where it stopped.` + locationHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: a.runWithStore(func(command *cobra.Command, store objectstore.Store) error {
+			if copiesTables {
+				var err error
+				if options.ReadImage, err = a.newImageReader(); err != nil {
+					return err
+				}
+			}
 			if isContinuous {
 				if command.Flags().Changed(maxAgeFlag) {
 					return errors.New("--max-age and --continuous cannot be combined")
@@ -61,17 +71,26 @@ With --continuous, keep running and store every commit too, for "restore --to" a
 				return fmt.Errorf("--%s needs --continuous", name)
 			}
 			return a.withSource(command.Context(), source, func(ctx context.Context, db *client.Client, snapshotOptions client.SnapshotOptions) error {
-				return a.backUpOnce(ctx, db, store, backup.CreateOptions{SnapshotOptions: snapshotOptions, Part: part})
+				return a.backUpOnce(ctx, db, store, backup.CreateOptions{SnapshotOptions: snapshotOptions, Part: part, ReadImage: options.ReadImage})
 			})
 		}),
 	}
 	command.Flags().BoolVar(&isContinuous, continuousFlag, false, "keep the backup current until interrupted")
 	source.register(command, "read from the standby site (the default with --continuous, which falls back to the primary)")
 	command.Flags().Var(&part, "part", "copy only part I of N; the last part to finish completes the backup")
+	command.Flags().BoolVar(&copiesTables, "tables", false, "copy the nodes' table files, which is faster but needs the role admin, \"init --from-backup\" to restore, and rules out undo")
 	addStoreFlags(command.Flags())
 	command.Flags().AddFlagSet(continuousFlags)
 	command.MarkFlagsMutuallyExclusive(continuousFlag, "part")
 	return command
+}
+
+func (a *app) newImageReader() (backup.ImageReader, error) {
+	config, err := a.loadClientConfig()
+	return func(ctx context.Context, token []byte, shard, attempt int, consume func([]byte) error) error {
+		// A continuous backup outlasts changes of the nodes.
+		return adminclient.ReadImage(ctx, adminclient.AddMissingNodes(ctx, config), token, shard, attempt, consume)
+	}, err
 }
 
 // backUpOnce writes the backup even if a merge has stalled, because the rows may be about to be lost too.
@@ -81,7 +100,7 @@ func (a *app) backUpOnce(ctx context.Context, db *client.Client, store objectsto
 		return a.countBatchesOutsideBackup(ctx, db, options.SnapshotOptions)
 	}
 	var result backup.CreateResult
-	counts, err := a.trackProgress("backed up", func(progress *bulk.Progress) (err error) {
+	counts, err := a.trackProgress(backedUpVerb, func(progress *bulk.Progress) (err error) {
 		result, err = backup.Create(ctx, db, store, options, progress)
 		return err
 	})
@@ -91,7 +110,7 @@ func (a *app) backUpOnce(ctx context.Context, db *client.Client, store objectsto
 	if !result.IsComplete {
 		return a.printLine(counts, "backed up %s of part %s; the backup is complete once the other parts have finished", formatCounts(counts), options.Part)
 	}
-	if err = a.printBackupResult("backed up", backup.Result{Summary: result.Summary}); err == nil && result.MissingBatchCount > 0 {
+	if err = a.printBackupResult(backedUpVerb, backup.Result{Summary: result.Summary}); err == nil && result.MissingBatchCount > 0 {
 		return fmt.Errorf("the backup has all rows, but may lack the reconciliation entries of %d batches of lost commits, whose merge has stalled; "+
 			"see `plimsoll status`, and back up again once they are merged", result.MissingBatchCount)
 	}
@@ -141,7 +160,10 @@ func (a *app) printBackupResult(verb string, result backup.Result) error {
 
 // describeBackup attributes the counts to the base if there is a log, which adds and deletes rows.
 func describeBackup(result backup.Result) string {
-	contents := fmt.Sprintf("%s, %.1f MB compressed,", formatCounts(result.Counts), float64(result.CompressedBytes)/1e6)
+	contents := formatCounts(result.Counts)
+	if result.RowCount > 0 || result.ByteCount == 0 {
+		contents += fmt.Sprintf(", %.1f MB compressed,", float64(result.CompressedBytes)/1e6)
+	}
 	if result.LogSegmentCount == 0 {
 		return contents
 	}

@@ -18,6 +18,9 @@ import (
 )
 
 func formatCounts(counts bulk.Counts) string {
+	if counts.RowCount == 0 && counts.ByteCount > 0 {
+		return fmt.Sprintf("%.1f MB of tables", float64(counts.ByteCount)/1e6)
+	}
 	return fmt.Sprintf("%d rows (%.1f MB)", counts.RowCount, float64(counts.ByteCount)/1e6)
 }
 
@@ -35,7 +38,11 @@ func (a *app) trackProgress(verb string, transfer func(*bulk.Progress) error) (b
 	err := transfer(&progress)
 	stopReports()
 	if rowCount := progress.GetSkippedRowCount(); rowCount > 0 && err == nil {
-		a.reportProgress("resumed: an interrupted run had loaded %d of the rows, which keep any later changes", rowCount)
+		if verb == backedUpVerb {
+			a.reportProgress("resumed: other runs had stored %d of the rows", rowCount)
+		} else {
+			a.reportProgress("resumed: an interrupted run had loaded %d of the rows, which keep any later changes", rowCount)
+		}
 	}
 	return progress.GetCounts(), err
 }

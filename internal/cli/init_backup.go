@@ -47,7 +47,7 @@ func (a *app) initializeDirectory(ctx context.Context, cfg *config.Config, id kv
 	if flags.location == "" {
 		return server.Initialize(cfg, id)
 	}
-	store, err := a.openStore(flags.location)
+	store, err := a.openStore(flags.location, a.command.Flags())
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func addStoreFlags(flags *pflag.FlagSet) {
 // runWithStore returns the RunE of a command whose argument is a LOCATION.
 func (a *app) runWithStore(action func(*cobra.Command, objectstore.Store) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		store, err := a.openStore(arguments[0])
+		store, err := a.openStore(arguments[0], command.Flags())
 		if err != nil {
 			return err
 		}
@@ -34,22 +34,22 @@ func (a *app) runWithStore(action func(*cobra.Command, objectstore.Store) error)
 	}
 }
 
-func (a *app) openStore(location string) (objectstore.Store, error) {
+func (a *app) openStore(location string, flags *pflag.FlagSet) (objectstore.Store, error) {
 	store, err := objectstore.Open(location)
-	keyring, keyErr := a.loadKeyring()
+	keyring, keyErr := loadKeyring(flags)
 	if err := errors.Join(err, keyErr); err != nil {
 		return nil, err
 	}
 	// A continuous backup never gives up, and shows each failure in its log and metrics.
-	if isContinuous, _ := a.command.Flags().GetBool(continuousFlag); !isContinuous {
+	if isContinuous, _ := flags.GetBool(continuousFlag); !isContinuous {
 		store = objectstore.WithRetries(store, objectstore.RetryPolicy{Timeout: storeRetryTimeout, OnRetry: a.reportRetry})
 	}
 	return objectstore.WithEncryption(store, keyring), nil
 }
 
 // loadKeyring returns nil only without the flag. An empty path is most likely a shell variable that is not set.
-func (a *app) loadKeyring() (keyring *objectstore.Keyring, _ error) {
-	flag := a.command.Flags().Lookup(encryptionKeyFlag)
+func loadKeyring(flags *pflag.FlagSet) (keyring *objectstore.Keyring, _ error) {
+	flag := flags.Lookup(encryptionKeyFlag)
 	if flag == nil || !flag.Changed {
 		return nil, nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/server/seed"
@@ -36,6 +37,12 @@ func (d *dataDirectory) stageReplicas(ctx context.Context, source seed.Source, d
 	}
 	if source == nil {
 		return "", nil
+	}
+	if source.HasImages() {
+		if err := d.raiseVersion(version.V6); err != nil {
+			return "", err
+		}
+		d.identity.FormatVersion = d.gate.Get()
 	}
 	primary := deployment.Sites[slices.IndexFunc(deployment.Sites, func(site config.Site) bool { return site.Role == config.Primary })]
 	return name, seed.WriteReplicas(ctx, source, seed.Options{

@@ -22,8 +22,8 @@ import (
 // A single backup is written in attempts, each of which copies one pinned snapshot. The attempt's record in the
 // location lets other processes join or resume it. The next attempt begins only once that snapshot has expired.
 //
-// Invariant: the name and the contents of a file follow from its attempt alone. So any number of
-// processes may write a file, and a late write for an earlier attempt cannot reach the manifest.
+// Invariant: within an attempt, the name of a file with rows determines its contents. So any number of
+// processes may write it, and a late write for an earlier attempt cannot reach the manifest.
 
 // ResumeTimeout is how long the snapshot of an attempt stays pinned without a running process.
 const ResumeTimeout = 15 * time.Minute
@@ -31,7 +31,7 @@ const ResumeTimeout = 15 * time.Minute
 const attemptRecordName = "attempt.json"
 
 // attemptFilePattern matches the names of all files of an attempt, and of their temporary files. The first attempt has no number.
-var attemptFilePattern = regexp.MustCompile(`^(?:retry-(\d+)-)?(?:attempt\.json|part-\d+-of-\d+|shard-\d+-\d+|reconciliation-\d+|manifest\.json\.tmp-)`)
+var attemptFilePattern = regexp.MustCompile(`^(?:retry-(\d+)-)?(?:attempt\.json|part-\d+-of-\d+|shard-\d+-(?:\d+|image)|reconciliation-\d+|manifest\.json\.tmp-)`)
 
 // attempt is the contents of the record.
 type attempt struct {
@@ -40,6 +40,7 @@ type attempt struct {
 	// Pin is the result of client.Snapshot.GetToken.
 	Pin          []byte    `json:"pin"`
 	SnapshotTime time.Time `json:"snapshot_time"`
+	HasImages    bool      `json:"tables,omitempty"`
 	// MissingBatchCount is the result of CreateOptions.CountMissingBatches.
 	MissingBatchCount uint64 `json:"missing_batch_count,omitempty"`
 
@@ -124,9 +125,13 @@ func openAttempt(ctx context.Context, db *client.Client, store objectstore.Store
 		if err != nil {
 			return nil, nil, err
 		}
-		next := &attempt{FormatVersion: formatVersion, DeploymentID: db.DeploymentID()}
+		next := &attempt{FormatVersion: formatVersion, DeploymentID: db.DeploymentID(), HasImages: options.ReadImage != nil}
 		if last != nil {
 			source, err := db.AttachSnapshot(ctx, last.Pin, ResumeTimeout)
+			if err == nil && last.HasImages != next.HasImages {
+				source.Detach()
+				return nil, nil, fmt.Errorf("%s holds an unfinished backup with --tables=%t: pass that too, or use another location", store, last.HasImages)
+			}
 			if !errors.Is(err, client.ErrSnapshotExpired) {
 				return last, source, err
 			}

@@ -58,11 +58,17 @@ type Source struct {
 	Throttle func(context.Context) error
 	// CopyCount, if it exceeds concurrentFileCount, is the number of shards that are copied at once, as far as the memory allows.
 	CopyCount int
+	// ReadImage, unless it is nil, makes the copy one of tables.
+	ReadImage ImageReader
 }
 
 // selectCopyCount returns the number of concurrent copies. They get half of memoryBytes, or else there is only one.
 func (s Source) selectCopyCount(memoryBytes int64) int {
-	return min(max(s.CopyCount, concurrentFileCount), max(int(memoryBytes/2/copyMemoryBytes), 1))
+	count := max(s.CopyCount, concurrentFileCount)
+	if s.ReadImage != nil {
+		count = maxImageCopyCount
+	}
+	return min(count, max(int(memoryBytes/2/copyMemoryBytes), 1))
 }
 
 func checkNoRestore(ctx context.Context, source *client.Snapshot) error {
@@ -94,7 +100,12 @@ func (s *Snapshot) copyShards(ctx context.Context, source Source, part Part, pro
 	}
 	err = runConcurrently(ctx, len(shards), source.selectCopyCount(machine.GetMemoryBytes()), func(ctx context.Context, index int) (err error) {
 		series := fileSeries{store: s.store, namePrefix: fmt.Sprintf("%sshard-%04d", s.namePrefix, shards[index]), shard: shards[index], storedSizes: sizes}
-		if filesByIndex[index], err = series.copyRange(ctx, source, client.Range{}.InShard(series.shard), progress); err != nil {
+		if source.ReadImage != nil {
+			filesByIndex[index], err = series.copyImage(ctx, source, progress)
+		} else {
+			filesByIndex[index], err = series.copyRange(ctx, source, client.Range{}.InShard(series.shard), progress)
+		}
+		if err != nil {
 			return err
 		}
 		// Keys are hashed, so the shards have about the same size.
@@ -121,6 +132,9 @@ func (s *Snapshot) write(ctx context.Context, source Source, progress *bulk.Prog
 	keys, series := reconcile.KeyRange(), fileSeries{store: s.store, namePrefix: s.namePrefix + "reconciliation"}
 	if s.ReconciliationFiles, err = series.copyRange(ctx, source, client.Range{Start: keys.Start, End: keys.End}, new(bulk.Progress)); err != nil {
 		return fmt.Errorf("back up the reconciliation log: %w", err)
+	}
+	if s.HasImages = source.ReadImage != nil; s.HasImages {
+		s.FormatVersion = imageFormatVersion
 	}
 	s.Counts, s.CompressedBytes = sumFiles(s.Files)
 	if err := s.checkFileSizes(ctx); err != nil {

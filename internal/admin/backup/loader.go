@@ -98,7 +98,11 @@ func (l *loader) loadBase(ctx context.Context, shard int) error {
 		if file.Shard != shard {
 			continue
 		}
-		if l.hasBase || uint64(index) < sequence.GetFirstPendingPart() {
+		if l.hasBase {
+			l.progress.Add(file.Counts)
+			continue
+		}
+		if uint64(index) < sequence.GetFirstPendingPart() {
 			l.progress.AddSkipped(file.Counts)
 			continue
 		}

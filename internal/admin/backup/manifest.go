@@ -60,6 +60,8 @@ type manifest struct {
 	LogStart LogStart `json:"log_start,omitzero"`
 	// LogDigest is that of the segment before LogStart. SHA256 omits it, because 148423d must reach the same checksum.
 	LogDigest string `json:"log_digest,omitempty"`
+	// HasImages makes Files the parts of images of tables. Their Counts have only bytes.
+	HasImages bool `json:"tables,omitempty"`
 	// Files is ordered by shard and key. An empty shard may have none.
 	Files               []dataFile `json:"files"`
 	ReconciliationFiles []dataFile `json:"reconciliation_files,omitempty"`
@@ -116,8 +118,8 @@ func openSnapshot(ctx context.Context, store objectstore.Store) (*Snapshot, erro
 	// A newer format may give the other fields other types, so its version is checked first.
 	s, path := &Snapshot{store: store}, store.Join(manifestName)
 	err = json.Unmarshal(data, &s.manifest)
-	if s.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, but this binary reads only up to version %d", path, s.FormatVersion, formatVersion)
+	if s.FormatVersion > imageFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, but this binary reads only up to version %d", path, s.FormatVersion, imageFormatVersion)
 	}
 	if err = cmp.Or(err, s.validate()); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)

@@ -99,7 +99,7 @@ func (s *restoredState) checkTarget(txn *client.Txn, unfinished *job.Definition)
 		for row, err := range txn.Scan(client.Range{Limit: 1}) {
 			return cmp.Or(err, fmt.Errorf("the deployment is not empty (it has the key %.80q): restore into a new deployment", row.Key))
 		}
-		return requireOnlyDismissedEntries(txn)
+		return cmp.Or(s.Base.requireRows(), requireOnlyDismissedEntries(txn))
 	}
 	if identity, _, _ := strings.Cut(unfinished.Description, requestSeparator); identity != s.identity {
 		return fmt.Errorf("the deployment holds an unfinished restore of %s: %w", unfinished.Description, errOtherRestore)

@@ -37,6 +37,9 @@ func OpenSeed(ctx context.Context, store objectstore.Store, options RestoreOptio
 	if options.To.IsZero() && state.hasLog() {
 		return nil, fmt.Errorf("all nodes must start from the same state: pass --to, at most %s", changelog.Point{Time: state.Position.Time})
 	}
+	if state.Base.HasImages && shardCount != state.Base.ShardCount {
+		return nil, fmt.Errorf("shard_count is %d, expected the backup's %d; another shard count needs a backup of rows", shardCount, state.Base.ShardCount)
+	}
 	if shardCount%state.Base.ShardCount != 0 {
 		return nil, fmt.Errorf("shard_count is %d, expected a multiple of the backup's %d; `plimsoll restore` alone loads any shard count", shardCount, state.Base.ShardCount)
 	}
@@ -71,7 +74,40 @@ func (s *Seed) SelectShards(shards []kv.ShardID) int64 {
 	return compressedBytes / s.getSplitCount()
 }
 
-// ReadRows visits the rows of shard from start on, in key order.
+// HasImages reports whether the base is a backup of tables.
+func (s *Seed) HasImages() bool { return s.state.Base.HasImages }
+
+// ReadImage passes the image of shard to write, in order.
+func (s *Seed) ReadImage(ctx context.Context, shard kv.ShardID, write func(data []byte) error) error {
+	type download struct {
+		data []byte
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var pending []chan download
+	for files := s.listFiles(shard); len(files)+len(pending) > 0; pending = pending[1:] {
+		for ; len(files) > 0 && len(pending) < transfersPerImage; files = files[1:] {
+			file, result := files[0], make(chan download, 1)
+			pending = append(pending, result)
+			go func() {
+				data, err := s.state.Base.readImageFile(ctx, file)
+				result <- download{data, err}
+			}()
+		}
+		next := <-pending[0]
+		if next.err != nil {
+			return next.err
+		}
+		if err := write(next.data); err != nil {
+			return err
+		}
+		s.progress.Add(bulk.Counts{ByteCount: int64(len(next.data))})
+	}
+	return nil
+}
+
+// ReadRows visits the rows of shard from start on, in key order, except those of an image.
 func (s *Seed) ReadRows(ctx context.Context, shard kv.ShardID, start []byte, visit func(key, value []byte) error) error {
 	// All shards share the progress, so it is not updated for each row.
 	const reportedBytes = 1 << 20
@@ -79,6 +115,9 @@ func (s *Seed) ReadRows(ctx context.Context, shard kv.ShardID, start []byte, vis
 	defer func() { s.progress.Add(counts) }()
 	keys := recordfile.KeyRange{Start: start}
 	for _, file := range s.listFiles(shard) {
+		if s.HasImages() {
+			break
+		}
 		if !s.state.Base.hasStreamFiles() && !keys.Overlaps(file.Bounds) {
 			s.progress.AddSkipped(bulk.Counts{RowCount: file.RowCount / s.getSplitCount(), ByteCount: file.ByteCount / s.getSplitCount()})
 			continue

@@ -25,6 +25,8 @@ type CreateOptions struct {
 	CountMissingBatches func(context.Context) (uint64, error)
 	// Part, unless zero, copies only some shards. The last part to finish completes the backup.
 	Part Part
+	// ReadImage is that of Source.
+	ReadImage ImageReader
 	// OnRetry may be nil. It is called from any goroutine before a shard is read again.
 	OnRetry func(error)
 }
@@ -46,7 +48,7 @@ func Create(ctx context.Context, db *client.Client, store objectstore.Store, opt
 	}
 	snapshot, err := current.write(ctx, store, Source{
 		DB: db, Snapshot: source, Throttle: context.Context.Err, WaitToRetry: options.waitToRetry,
-		CopyCount: min(copiesPerCore*runtime.GOMAXPROCS(0), maxCopyCount),
+		CopyCount: min(copiesPerCore*runtime.GOMAXPROCS(0), maxCopyCount), ReadImage: options.ReadImage,
 	}, options.Part, progress)
 	if snapshot == nil {
 		// Another process may have completed the backup, and released the snapshot.

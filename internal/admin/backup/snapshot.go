@@ -35,6 +35,9 @@ func newRowRecord(key, value []byte) recordfile.Record {
 
 // readFile passes the rows that filter selects to consume, which must not retain their slices.
 func (s *Snapshot) readFile(ctx context.Context, file dataFile, filter recordfile.Filter, consume func(recordfile.Record) error) error {
+	if s.isImageFile(file) {
+		return s.requireRows()
+	}
 	if s.hasStreamFiles() {
 		return s.readStreamFile(ctx, file, filter, consume)
 	}
@@ -76,6 +79,10 @@ func (s *Snapshot) verifyFiles(ctx context.Context, progress *bulk.Progress) err
 }
 
 func (s *Snapshot) verifyFile(ctx context.Context, file dataFile) error {
+	if s.isImageFile(file) {
+		_, err := s.readImageFile(ctx, file)
+		return err
+	}
 	return s.readFile(ctx, file, recordfile.KeyRange{}, func(recordfile.Record) error { return nil })
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"runtime"
 	"slices"
 
@@ -29,6 +30,8 @@ import (
 const (
 	// A shard waits for each read of the store and each write, so a core serves several.
 	shardsPerCore = 2
+	// An interruption loses the unfinished images, so few are written at once.
+	maxImageCount = 4
 	// A shard commits its rows in pieces, which bounds the work that an interruption loses. A piece is a share of the rows before it.
 	minPieceBytes     = 256 << 20
 	maxPieceBytes     = 8 << 30
@@ -43,6 +46,9 @@ type Source interface {
 	GetID() uint64
 	// SelectShards precedes ReadRows. It returns the approximate compressed size of the rows of shards.
 	SelectShards(shards []kv.ShardID) int64
+	// HasImages reports whether the rows of a shard are those of ReadImage, and then those of ReadRows.
+	HasImages() bool
+	ReadImage(ctx context.Context, shard kv.ShardID, write func(data []byte) error) error
 	// ReadRows visits the rows of shard from start on, in key order. A row is valid only during the call.
 	ReadRows(ctx context.Context, shard kv.ShardID, start []byte, visit func(key, value []byte) error) error
 }
@@ -72,29 +78,61 @@ func WriteReplicas(ctx context.Context, source Source, options Options) (err err
 		return err
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
-	bases := make([]storage.Base, len(shards))
-	for index, shard := range shards {
-		if bases[index], err = engine.OpenBase(shard); err != nil {
+	basesByShard := map[kv.ShardID]storage.Base{}
+	for _, shard := range shards {
+		base, err := openUnfinishedBase(engine, shard, source.HasImages())
+		if err != nil {
 			return err
 		}
+		if base != nil {
+			basesByShard[shard] = base
+		}
 	}
-	if err := checkSpace(options.Directory, source.SelectShards(shards)*tableSpacePercent/100-int64(engine.GetStats().TableBytes)); err != nil {
+	shards = slices.Sorted(maps.Keys(basesByShard))
+	tableBytes, concurrency := source.SelectShards(shards), maxImageCount
+	if !source.HasImages() {
+		tableBytes, concurrency = tableBytes*tableSpacePercent/100, shardsPerCore*runtime.GOMAXPROCS(0)
+	}
+	if err := checkSpace(options.Directory, tableBytes-int64(engine.GetStats().TableBytes)); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(shardsPerCore * runtime.GOMAXPROCS(0))
-	for index, shard := range shards {
+	group.SetLimit(concurrency)
+	for _, shard := range shards {
 		group.Go(func() error {
 			rowsID := xxhash.Sum64String(fmt.Sprint(source.GetID(), " ", shard)) | 1
 			position := multiraft.NewInitialPosition(placement.ToNodeIDs(options.State.Shards[shard].Nodes))
 			checkpoint := shardstate.EncodeSeedCheckpoint(rowsID, options.PrimarySite, options.State.Mode, position)
-			if err := writeReplica(ctx, source, shard, bases[index], checkpoint); err != nil {
+			if err := writeReplica(ctx, source, shard, basesByShard[shard], checkpoint); err != nil {
 				return fmt.Errorf("shard %d: %w", shard, err)
 			}
-			return bases[index].Close()
+			return basesByShard[shard].Close()
 		})
 	}
 	return group.Wait()
+}
+
+// openUnfinishedBase returns nil if shard has all of its rows. It empties a base with a part of an image.
+func openUnfinishedBase(engine storage.Engine, shard kv.ShardID, hasImages bool) (storage.Base, error) {
+	base, err := engine.OpenBase(shard)
+	if err != nil {
+		return nil, err
+	}
+	view, err := base.NewView()
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	if view.Timestamp() == kv.SeedTimestamp {
+		return nil, base.Close()
+	}
+	if !hasImages || view.EstimateBytes() == 0 {
+		return base, nil
+	}
+	if err := engine.DestroyBase(shard); err != nil {
+		return nil, err
+	}
+	return engine.OpenBase(shard)
 }
 
 func checkSpace(directory string, requiredBytes int64) error {
@@ -116,6 +154,11 @@ type replicaWriter struct {
 func writeReplica(ctx context.Context, source Source, shard kv.ShardID, base storage.Base, checkpoint storage.Meta) (err error) {
 	if caching, isCaching := base.(storage.CachingBase); isCaching {
 		caching.SetServesReads(false)
+	}
+	if source.HasImages() {
+		if err := base.(storage.SeedTarget).WriteSeedImage(func(write func([]byte) error) error { return source.ReadImage(ctx, shard, write) }); err != nil {
+			return err
+		}
 	}
 	w := replicaWriter{base: base}
 	start, err := w.findNextKey()

@@ -1,8 +1,10 @@
 package diskbase
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
@@ -60,4 +62,26 @@ func (w *imageWriter) Append(data []byte) error {
 func (w *imageWriter) Close() {
 	w.tables.Close()
 	w.base.compactor.requestStep()
+}
+
+// WriteSeedImage implements storage.SeedTarget.
+func (b *base) WriteSeedImage(read func(write func(data []byte) error) error) error {
+	if !b.format.gate.Allows(version.V6) {
+		return errors.New("the tables of another deployment need the formats of deployment version 6")
+	}
+	created, ok := b.NewImageWriter(nil)
+	if !ok {
+		return fmt.Errorf("%s already has rows", b.directory)
+	}
+	w := created.(*imageWriter)
+	defer w.Close()
+	w.tables.MarkAsSeed()
+	if err := read(w.Append); err != nil {
+		return err
+	}
+	edit, err := w.tables.FinishSeed()
+	if err != nil {
+		return err
+	}
+	return b.withUse(func() error { return b.commitEdit(edit, func(*state) error { return nil }) })
 }

@@ -89,7 +89,11 @@ func (it *Iterator) GetChange() (change storage.Change) {
 }
 
 // ReadChange is GetChange without the copy, which would take a third of a scan's time.
-func (it *Iterator) ReadChange(change *storage.Change) { it.cursor.readChange(change) }
+func (it *Iterator) ReadChange(change *storage.Change) {
+	if it.cursor.readChange(change); it.table.fixedVersion != 0 {
+		change.Version = it.table.fixedVersion
+	}
+}
 
 // Seek moves to the first entry that is not below key, which was passed to Batch.Add.
 func (it *Iterator) Seek(key []byte) bool {

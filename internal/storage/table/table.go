@@ -25,6 +25,8 @@ type Table struct {
 	byteCount int64
 	// id tells the blocks of this Table from all others in cache.
 	id uint64
+	// fixedVersion, unless it is zero, replaces the stored versions.
+	fixedVersion kv.Timestamp
 
 	// mutex serializes the loading and dropping of the index and the filter.
 	mutex sync.Mutex
@@ -39,6 +41,9 @@ type Table struct {
 func Open(reader *diskread.Reader, cache *Cache, fs vfs.FS, path string, byteCount int64) *Table {
 	return &Table{reader: reader, cache: cache, file: reader.NewFile(fs, path), byteCount: byteCount, id: cache.tableCount.Add(1)}
 }
+
+// OverrideVersions gives every entry version. It must precede all reads.
+func (t *Table) OverrideVersions(version kv.Timestamp) { t.fixedVersion = version }
 
 // Close requires that t is not in use.
 func (t *Table) Close() {

@@ -24,6 +24,9 @@ func (tree *Tree) openFile(info TableInfo) *file {
 	environment := tree.environment
 	tree.diskBytes.Add(info.FileBytes)
 	opened := &file{TableInfo: info, Table: table.Open(environment.Reader, environment.Cache, environment.FS, tree.getPath(info.Number), info.FileBytes)}
+	if info.IsSeed {
+		opened.OverrideVersions(kv.SeedTimestamp)
+	}
 	opened.deletedBytes.Store(info.DeletedBytes)
 	tree.openFiles.Store(opened, nil)
 	return opened

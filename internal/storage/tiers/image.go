@@ -93,6 +93,7 @@ type ImageWriter struct {
 	tree *Tree
 	// sequence is the one that the Tree is expected to have.
 	sequence uint64
+	isSeed   bool
 
 	headerLine []byte
 	// header is nil until headerLine is complete.
@@ -167,7 +168,7 @@ func (w *ImageWriter) appendToTable(data []byte) (rest []byte, err error) {
 	}
 	if w.writtenBytes += int64(len(part)); err == nil && w.writtenBytes == info.FileBytes {
 		own := info
-		own.Number = w.number
+		own.Number, own.IsSeed = w.number, info.IsSeed || w.isSeed
 		w.files[info.Number], err = w.tree.sealTable(w.output, own)
 		w.output, w.writtenBytes, err = nil, 0, errors.Join(err, w.verifier.Finish())
 	}

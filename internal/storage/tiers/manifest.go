@@ -26,6 +26,8 @@ type TableInfo struct {
 	DeletionCount int64  `json:"deletions,omitempty"`
 	// DeletedBytes is the size of the runs that partitions have dropped because of deletions. It is stored from deployment version 6.
 	DeletedBytes int64 `json:"deleted_bytes,omitempty"`
+	// IsSeed gives every entry the version kv.SeedTimestamp. It needs deployment version 6.
+	IsSeed bool `json:"seed,omitempty"`
 	// HasNoAdds is a hint for lookups.
 	HasNoAdds bool `json:"no_adds,omitempty"`
 }

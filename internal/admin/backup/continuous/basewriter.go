@@ -138,7 +138,7 @@ func (w *baseWriter) checkHistory(ctx context.Context, isStandby bool, last chan
 
 // addRetries keeps a short outage of the store or a node from discarding hours of copying.
 func (w *baseWriter) addRetries(source *client.Snapshot, isStandby bool, chain uint64) backup.Source {
-	return backup.Source{DB: w.db, Snapshot: source, Throttle: w.status.throttle.pauseCopy, WaitToRetry: func(ctx context.Context, err error, failureDuration time.Duration) error {
+	return backup.Source{DB: w.db, Snapshot: source, ReadImage: w.options.ReadImage, Throttle: w.status.throttle.pauseCopy, WaitToRetry: func(ctx context.Context, err error, failureDuration time.Duration) error {
 		last, _ := w.status.waitForSegment(ctx, 0) // There is a segment, so this returns at once.
 		// While nothing is restorable, the primary provides a base sooner than a standby node may return.
 		mayFallBack := isStandby && !w.status.hasBase(chain) && errors.Is(err, client.ErrUnavailable)

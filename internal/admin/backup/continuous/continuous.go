@@ -45,6 +45,8 @@ type Options struct {
 	// SegmentInterval is the longest time for which commits are collected before they are stored.
 	SegmentInterval time.Duration
 	Logger          *slog.Logger
+	// ReadImage, unless it is nil, makes the bases backups of tables.
+	ReadImage backup.ImageReader
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// WaitForMerge, unless it is nil, precedes each base. It returns once that site has merged its lost commits into the reconciliation log.

@@ -29,7 +29,7 @@ run_step run_cli local restart east west
 check_step "the restore has failed" run_cli restore "$directory/live"
 check_step "the primary has other rows" has_rows "$directory/expected.jsonl"
 check_step "the replicas differ" run_cli verify
-[ "$(run_cli get row/0010000 --output json | jq --raw-output '.. | .version? // empty')" = 1 ] || report_failure "the restore has written the base again"
+[ "$(get_version row/0010000)" = 1 ] || report_failure "the restore has written the base again"
 [ "$(sum_copied_bytes)" = 0 ] || report_failure "the nodes have copied $(sum_copied_bytes) bytes"
 
 run_step run_cli local wipe 2

@@ -2,8 +2,9 @@
 source_cluster=$directory/source
 run_source_cli() { cluster=$source_cluster run_cli "$@"; }
 clean_up_extra() { cluster=$source_cluster delete_cluster; }
+# start_source [--primary-nodes COUNT]
 start_source() {
-	run_step run_source_cli local up --shards 4 --primary-nodes 1 --no-standby --memory 512MiB
+	run_step run_source_cli local up --shards 4 --primary-nodes "${2:-1}" --no-standby --memory 512MiB
 	generate_rows 20000 >"$directory/rows.jsonl"
 	run_step run_source_cli import "$directory/rows.jsonl"
 }
@@ -15,3 +16,4 @@ create_stopped_target() {
 initialize_node() { run_cli init --node "$@"; }
 # has_rows FILE EXPORT_FLAG... compares the keys and values of the target with an export.
 has_rows() { cmp <(jq --compact-output '[.key, .value]' "$1") <(run_cli export "${@:2}" 2>/dev/null | jq --compact-output '[.key, .value]'); }
+get_version() { run_cli get "$1" --output json | jq --raw-output '.. | .version? // empty'; }
