@@ -196,7 +196,7 @@ func TestVerifyDetectsEveryChangedByteAndTruncation(t *testing.T) {
 
 func TestInvalidManifestIsRefused(t *testing.T) {
 	for contents, expectedMessage := range map[string]string{
-		`{"timeline": {}, "format_version": 4}`:   "format version 4",
+		`{"timeline": {}, "format_version": 6}`:   "format version 6",
 		`{"format_version": 1, "shard_count": 2}`: "is damaged",
 		`{"format_version": 1,`:                   "is damaged",
 	} {
