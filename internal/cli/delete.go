@@ -122,7 +122,7 @@ func (d *deleteCommand) runJob(ctx context.Context) error {
 	if d.dryRun {
 		verb = "would delete"
 	}
-	return d.app.runRowJob(verb, func(progress *bulk.Progress) error {
+	return d.app.runRowJob(verb, laterWritesDescription, func(progress *bulk.Progress) error {
 		return d.app.withJobTarget(ctx, func(ctx context.Context, target job.Target) error {
 			if d.dryRun {
 				return bulk.CountRange(ctx, target.DB, selected.keyRange, progress)

@@ -12,7 +12,10 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 )
 
-const withoutStandbyFlag = "without-standby"
+const (
+	withoutStandbyFlag     = "without-standby"
+	laterWritesDescription = "rows that others have written since the interrupted run, which a new run would include"
+)
 
 // addJobFlags adds the flags that withJobTarget reads.
 func addJobFlags(command *cobra.Command) {
@@ -33,8 +36,8 @@ func (a *app) withJobTarget(ctx context.Context, action func(context.Context, jo
 	})
 }
 
-// runRowJob runs an import or a deletion, and prints its totals.
-func (a *app) runRowJob(verb string, run func(*bulk.Progress) error) (err error) {
+// runRowJob runs an import or a deletion, and prints its totals. keptRows describes the rows that it leaves alone.
+func (a *app) runRowJob(verb, keptRows string, run func(*bulk.Progress) error) (err error) {
 	var totals struct {
 		bulk.Counts
 		KeptRowCount int64 `json:"kept_row_count,omitempty"`
@@ -46,8 +49,7 @@ func (a *app) runRowJob(verb string, run func(*bulk.Progress) error) (err error)
 		return err
 	}
 	if totals.KeptRowCount > 0 {
-		return a.printLine(totals, "%s %s; kept %d rows that others have written since the interrupted run, which a new run would include",
-			verb, formatCounts(totals.Counts), totals.KeptRowCount)
+		return a.printLine(totals, "%s %s; kept %d %s", verb, formatCounts(totals.Counts), totals.KeptRowCount, keptRows)
 	}
 	return a.printLine(totals, "%s %s", verb, formatCounts(totals.Counts))
 }

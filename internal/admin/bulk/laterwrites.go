@@ -50,10 +50,7 @@ func (w *laterWrites) contains(version client.Timestamp) bool {
 
 // commitRowsWithoutLaterWrites is commitRows for a resumed run. Each failed condition reveals another later write, so the retries end.
 func (l *Loader) commitRowsWithoutLaterWrites(shard *shardBuffer, rows kv.Mutations, position []byte) (Counts, error) {
-	var keys [][]byte
-	for row := range rows.All() {
-		keys = append(keys, row.Key)
-	}
+	keys := listKeys(rows)
 	later, isLater := shard.laterWrites, make([]bool, len(keys))
 	for {
 		var values []client.Value

@@ -17,6 +17,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,8 @@ type Loader struct {
 	progress    *Progress
 	batchBytes  int64
 	shards      []shardBuffer
+	// reportExisting is nil unless existing rows are kept.
+	reportExisting func(key []byte)
 }
 
 // shardBuffer fills one batch while the previous one commits.
@@ -70,10 +73,14 @@ type shardBuffer struct {
 	sentDone chan struct{}
 }
 
-func (shard *shardBuffer) hashRow(key, value []byte) {
+func (shard *shardBuffer) hashRow(row kv.Mutation) {
 	shard.rowCount++
+	key, value, valueBytes := row.Key, row.Payload, uint64(len(row.Payload))
+	if row.Kind == kv.Delete {
+		valueBytes = math.MaxUint32
+	}
 	// A hash never fails.
-	_, _ = shard.rowHash.Write(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(len(key))<<32|uint64(len(value))))
+	_, _ = shard.rowHash.Write(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(len(key))<<32|valueBytes))
 	_, _ = shard.rowHash.Write(key)
 	_, _ = shard.rowHash.Write(value)
 }
@@ -96,19 +103,28 @@ func NewLoader(ctx context.Context, owner *job.Job, cursorIndex int, progress *P
 	return loader
 }
 
-// Put copies a row into its shard's batch, and blocks while the database is
-// behind. It returns the error of any earlier commit.
+// KeepExistingRows makes the Loader write only absent keys, and pass the others to report, from any goroutine.
+// The first of several rows with one key wins. It must precede Write.
+func (l *Loader) KeepExistingRows(report func(key []byte)) { l.reportExisting = report }
+
+// Put is Write for a kv.Put.
 func (l *Loader) Put(key, value []byte) error {
-	shard := l.openShard(l.job.DB().ShardOfKey(key))
-	shard.hashRow(key, value)
-	counts := CountRow(key, value)
+	return l.Write(kv.Mutation{Kind: kv.Put, Key: key, Payload: value})
+}
+
+// Write copies a Put or Delete into its shard's batch, and blocks while the database is
+// behind. It returns the error of any earlier commit.
+func (l *Loader) Write(row kv.Mutation) error {
+	shard := l.openShard(l.job.DB().ShardOfKey(row.Key))
+	shard.hashRow(row)
+	counts := CountRow(row.Key, row.Payload)
 	switch {
 	case shard.rowCount == shard.skipCount && !bytes.Equal(shard.encodePosition(), shard.skipPosition):
 		return ErrInputChanged
 	case shard.rowCount <= shard.skipCount:
 		l.progress.AddSkipped(counts)
 	default:
-		shard.filling = shard.filling.Append(kv.Mutation{Kind: kv.Put, Key: key, Payload: value})
+		shard.filling = shard.filling.Append(row)
 		if shard.counts = shard.counts.Add(counts); shard.counts.fills(l.batchBytes) {
 			l.commitBatch(shard)
 		}
@@ -147,7 +163,9 @@ func (l *Loader) commitBatch(shard *shardBuffer) {
 		shard.sent = nil
 	}
 	commit := l.commitRows
-	if shard.laterWrites != nil {
+	if l.reportExisting != nil {
+		commit = l.commitAbsentRows
+	} else if shard.laterWrites != nil {
 		commit = l.commitRowsWithoutLaterWrites
 	}
 	l.commits.Go(func() error {
@@ -166,7 +184,11 @@ func (l *Loader) commitBatch(shard *shardBuffer) {
 // commitRows writes rows, and moves the shard's cursor to position.
 func (l *Loader) commitRows(shard *shardBuffer, rows kv.Mutations, position []byte) (written Counts, _ error) {
 	for row := range rows.All() {
-		shard.transaction.Put(row.Key, row.Payload)
+		if row.Kind == kv.Delete {
+			shard.transaction.Delete(row.Key)
+		} else {
+			shard.transaction.Put(row.Key, row.Payload)
+		}
 		written = written.Add(CountRow(row.Key, row.Payload))
 	}
 	return written, shard.cursor.Commit(l.ctx, shard.transaction, position)

@@ -9,6 +9,8 @@ import (
 	"unicode/utf16"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 func TestUTF16IsStoredExactlyOrRefused(t *testing.T) {
@@ -19,8 +21,8 @@ func TestUTF16IsStoredExactlyOrRefused(t *testing.T) {
 			input, err := binary.Append(nil, byteOrder, slices.Concat(start, []uint16{surrogate, '"', '}'}))
 			require.NoError(t, err)
 			var values []string
-			err = Read(iotest.OneByteReader(bytes.NewReader(input)), func(_, value []byte) error {
-				values = append(values, string(value))
+			err = Read(iotest.OneByteReader(bytes.NewReader(input)), func(row kv.Mutation) error {
+				values = append(values, string(row.Payload))
 				return nil
 			})
 			require.ErrorContains(t, err, "line 2: not valid UTF-8, or UTF-16 with an unpaired surrogate")

@@ -16,11 +16,12 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 func readPairs(input string) (pairs []string, err error) {
-	err = Read(strings.NewReader(input), func(key, value []byte) error {
-		pairs = append(pairs, string(key)+"="+string(value))
+	err = Read(strings.NewReader(input), func(row kv.Mutation) error {
+		pairs = append(pairs, string(row.Key)+"="+string(row.Payload))
 		return nil
 	})
 	return pairs, err
@@ -130,7 +131,7 @@ func TestInvalidLineIsReportedByNumber(t *testing.T) {
 func TestEveryLineEndingCountsAsOneLine(t *testing.T) {
 	for _, ending := range []string{"\n", "\r\n", "\r"} {
 		rowCount, input := 0, strings.Join([]string{`{"key":"a","value":1}`, "", `{"key":"b","value":2}`, "invalid", ""}, ending)
-		err := Read(iotest.OneByteReader(strings.NewReader(input)), func(_, _ []byte) error {
+		err := Read(iotest.OneByteReader(strings.NewReader(input)), func(kv.Mutation) error {
 			rowCount++
 			return nil
 		})
@@ -148,7 +149,7 @@ func TestOtherJSONLayoutsAreRefusedWithTheirCause(t *testing.T) {
 		`{"key":"a","value":1,}`:          `near ",}"`,
 		`{"key":"a","key":"b","value":1}`: "occurs twice",
 	} {
-		if err := Read(strings.NewReader(input), func(_, _ []byte) error { return nil }); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := Read(strings.NewReader(input), func(kv.Mutation) error { return nil }); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q gives error %v, expected %q", input, err, expected)
 		}
 	}

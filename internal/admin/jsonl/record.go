@@ -6,12 +6,10 @@
 package jsonl
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -45,72 +43,47 @@ func SplitField(data []byte) (text *string, binary []byte) {
 	return nil, data
 }
 
-// inputRecord accepts any JSON value as a field, and ignores the version that `get` prints.
-type inputRecord struct {
-	Key         rawField `json:"key"`
-	KeyBase64   rawField `json:"key_base64"`
-	Value       rawField `json:"value"`
-	ValueBase64 rawField `json:"value_base64"`
-	Version     rawField `json:"version"`
+// inputFields are the fields of a line. The version is the one that `get` prints, and is ignored.
+var inputFields = [...]string{"key", "key_base64", "value", "value_base64", "version", "delete"}
+
+// lineParser decodes the lines that Write writes, and deletions.
+type lineParser struct{ object ObjectDecoder }
+
+func (p *lineParser) parseLine(line []byte) (mutation kv.Mutation, err error) {
+	var fields [len(inputFields)][]byte
+	object, err := p.object.VisitFields(line, func(name, text []byte) error {
+		index := slices.IndexFunc(inputFields[:], func(known string) bool { return strings.EqualFold(known, string(name)) })
+		if index < 0 {
+			return fmt.Errorf("unknown field %.40q (the fields are key or key_base64, and value, value_base64 or delete; for other objects, pass --key)", name)
+		}
+		return SetField(&fields[index], text)
+	})
+	if err != nil || object == nil {
+		return mutation, err
+	}
+	key, keyBase64, value, valueBase64, version, deletion := fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]
+	if string(version) == "null" {
+		return mutation, errors.New("version is null")
+	}
+	if mutation.Key, err = decodeField("key", key, keyBase64); err != nil {
+		return mutation, err
+	}
+	switch {
+	case deletion == nil || string(deletion) == "false":
+		mutation.Kind = kv.Put
+		mutation.Payload, err = decodeField("value", value, valueBase64)
+	case string(deletion) != "true":
+		err = fmt.Errorf("delete is %.40s, expected true or false", deletion)
+	case value != nil || valueBase64 != nil:
+		err = errors.New("both delete and a value are present")
+	default:
+		mutation.Kind = kv.Delete
+	}
+	return mutation, err
 }
 
-// rawField is a json.RawMessage that refuses a second occurrence, which would silently replace the first.
-type rawField []byte
-
-func (field *rawField) UnmarshalJSON(text []byte) error {
-	if *field != nil {
-		return fmt.Errorf("a field occurs twice, with %.40s and %.40s", *field, text)
-	}
-	*field = bytes.Clone(text)
-	return nil
-}
-
-// explainDecodingError adds the position or the remedy to err, which the decoding of line returned.
-func explainDecodingError(line []byte, err error) error {
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: the input is truncated or indented; `jq -c . FILE` writes one whole object per line", err)
-	}
-	if syntaxErr, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
-		return fmt.Errorf("%w at byte %d, near %.20q: JSON has no NaN, Infinity, comments, single quotes or trailing commas",
-			err, syntaxErr.Offset, line[max(0, syntaxErr.Offset-2):])
-	}
-	return fmt.Errorf("%w (the fields are key or key_base64, and value or value_base64)", err)
-}
-
-// parseLine decodes and validates one non-empty line.
-func parseLine(line []byte) (key, value []byte, err error) {
-	if !utf8.Valid(line) {
-		return nil, nil, errors.New("not valid UTF-8, or UTF-16 with an unpaired surrogate: save the file as UTF-8, or use key_base64 and value_base64 for binary data")
-	}
-	if line[0] == '[' {
-		return nil, nil, errors.New("expected an object on each line, found a JSON array: `jq -c '.[]' FILE` converts it")
-	}
-	if line[0] != '{' {
-		return nil, nil, fmt.Errorf(`expected an object such as {"key":"k","value":"v"}, found %.40q`, line)
-	}
-	var record inputRecord
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&record); err != nil {
-		return nil, nil, explainDecodingError(line, err)
-	}
-	if rest := line[decoder.InputOffset():]; len(rest) > 0 {
-		return nil, nil, fmt.Errorf("unexpected %.40q after the object", rest)
-	}
-	if string(record.Version) == "null" {
-		return nil, nil, errors.New("version is null")
-	}
-	if key, err = decodeField("key", record.Key, record.KeyBase64); err != nil {
-		return nil, nil, err
-	}
-	if value, err = decodeField("value", record.Value, record.ValueBase64); err != nil {
-		return nil, nil, err
-	}
-	return key, value, validateRow(key, value)
-}
-
-// decodeField returns the contents of a string, or the text of any other JSON value.
-func decodeField(name string, text, encoded rawField) ([]byte, error) {
+// decodeField returns the contents of the field name, which is either text or encoded in base64.
+func decodeField(name string, text, encoded []byte) ([]byte, error) {
 	var binary []byte
 	if encoded != nil {
 		if err := json.Unmarshal(encoded, &binary); err != nil {
@@ -122,26 +95,9 @@ func decodeField(name string, text, encoded rawField) ([]byte, error) {
 		return nil, fmt.Errorf("both %s and %s_base64 are present", name, name)
 	case binary != nil:
 		return binary, nil
-	case text == nil || string(text) == "null":
-		return nil, fmt.Errorf("%s is missing or null", name)
-	case text[0] != '"':
-		return text, nil
-	case bytes.IndexByte(text, '\\') < 0:
-		return text[1 : len(text)-1], nil
 	}
-	var decoded string
-	if err := json.Unmarshal(text, &decoded); err != nil {
-		return nil, err
-	}
-	if count := strings.Count(decoded, string(utf8.RuneError)); count > 0 && count > len(replacementCharacter.FindAllIndex(text, -1)) {
-		return nil, fmt.Errorf("%s has an unpaired surrogate escape: use %s_base64 for binary data", name, name)
-	}
-	return []byte(decoded), nil
+	return DecodeValue(name, text)
 }
-
-// replacementCharacter matches U+FFFD in JSON text. The decoder also produces it
-// for an unpaired surrogate.
-var replacementCharacter = regexp.MustCompile(`(?i)\\ufffd|\x{fffd}`)
 
 // validateRow finds the rows that would fail their whole batch, while the line number is known.
 func validateRow(key, value []byte) error {
