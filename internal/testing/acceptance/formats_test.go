@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
@@ -42,7 +43,7 @@ func runOnFixtures(t *testing.T, fixtureDirectory string, test func(t *testing.T
 func TestFrozenDataDirectoriesOpen(t *testing.T) {
 	runOnFixtures(t, "testdata", func(t *testing.T, directory string, expected fixtureContents) {
 		localclustertest.MustRunCommand(t, "config", "check", "--config", filepath.Join(directory, fixtureConfigName))
-		o := startOnDataOf(t, fixtureCluster, directory, expected.DeploymentID)
+		o := startOnDataOf(t, fixtureCluster, directory, expected.DeploymentID, localcluster.West)
 		o.requireNoError(o.cluster.WaitUntilAvailable(t.Context()))
 		o.waitForRole(localcluster.West, "PRIMARY")
 		o.waitUntilHealthy()
@@ -75,7 +76,7 @@ func (o operator) waitForRefusal(entry exportedEntry, reason string) {
 }
 
 // startOnDataOf starts a cluster with free ports on the data directories of a fixture.
-func startOnDataOf(t *testing.T, options localcluster.Options, directory, deploymentID string) operator {
+func startOnDataOf(t *testing.T, options localcluster.Options, directory, deploymentID, primarySite string) operator {
 	o := operator{t, localclustertest.Create(t, options)}
 	configuration, err := os.ReadFile(o.cluster.ConfigPath())
 	o.requireNoError(err)
@@ -87,7 +88,17 @@ func startOnDataOf(t *testing.T, options localcluster.Options, directory, deploy
 		os.RemoveAll(dataDirectory),
 		os.Rename(filepath.Join(directory, fixtureDataName), dataDirectory),
 	))
+	var identity struct {
+		FormatVersion version.Deployment `json:"format_version"`
+	}
+	encoded, err := os.ReadFile(filepath.Join(o.getDataDirectory(1), "identity.json"))
+	o.requireNoError(errors.Join(err, json.Unmarshal(encoded, &identity)))
 	o.requireNoError(o.cluster.StartNodes(t.Context(), o.cluster.NodeIDs()...))
+	if identity.FormatVersion >= version.V5 {
+		// The extracted directories are copies. From this version on, two copied sites serve only once an operator asserts that the originals have stopped.
+		o.repeatCommand(nil, "standby", "suspend", "--allow-unreported-loss", "--site", primarySite)
+		o.repeatCommand(nil, "standby", "resume", "--site", primarySite)
+	}
 	// A node repairs what it takes for damage from its peers, which would hide a misread format.
 	t.Cleanup(func() {
 		for _, node := range o.cluster.NodeIDs() {

@@ -57,7 +57,7 @@ func TestGenerateFixtureWithCommitArchive(t *testing.T) {
 
 func TestFrozenCommitArchivesAreExportedWhole(t *testing.T) {
 	runOnFixtures(t, commitArchiveFixtureDirectory, func(t *testing.T, directory string, expected fixtureContents) {
-		o := startOnDataOf(t, fixtureCluster, directory, expected.DeploymentID)
+		o := startOnDataOf(t, fixtureCluster, directory, expected.DeploymentID, localcluster.West)
 		o.waitForRole(localcluster.East, "FENCED")
 		o.requireNoError(o.runCommand(nil, "rejoin", "--site", localcluster.East))
 		entries := o.exportEntries()

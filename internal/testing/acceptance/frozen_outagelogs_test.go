@@ -51,7 +51,7 @@ func TestFrozenOutageLogsOpen(t *testing.T) {
 			}
 		}
 
-		o := startOnDataOf(t, outageLogFixtureCluster, directory, expected.DeploymentID)
+		o := startOnDataOf(t, outageLogFixtureCluster, directory, expected.DeploymentID, localcluster.East)
 		o.waitUntilHealthy()
 		database := localclustertest.OpenClient(t, o.cluster)
 		requireEqual(t, "rows of the primary", o.readAllRows(database, false), expected.Rows)
