@@ -364,3 +364,43 @@ With 50 callers the new client was slower in five of these six pairs, and faster
 On three cores, 5,000 callers in a closed loop still left only 130 to 200 of about 440 commits/s in one run, because the refusals take the client's CPU.
 
 The Java and Python clients only lock the key after two conflicts, and share nothing between transactions. With 64 writers that gave 264, then 377, and 243, then 316 commits/s in single runs on three busy cores.
+
+## 12. Lock owners beside a stream of Adds
+
+Eight callers of `GetForUpdate` committed 7 or 8 times a second on a key that also got 2,000 cross-shard `Add`s a second, and the `Add`s' median went from 39 to 400 ms. There were three causes:
+
+1. An `Add` was refused at its first attempt, and a retry waited 20 ms. But an owner first waits for the earlier `Add`s' decisions, which alone can take longer. The `Add` was then refused again, or went ahead and made the owner fail.
+2. A relayed read takes the previous owner's write at once, so it passed the `Add`s that had just been let through. They starved behind the chain of pending writes, or got in and made that owner fail.
+3. An `Add` that met an owner's write waited for that, and never reached the lock.
+
+Now the `Add`s of a locked key wait in one batch, before they look at other locks. The 20 ms are renewed while the lock makes progress. The next owner reads after the batch.
+
+A temporary program ran both loads for 5 s on three local nodes, and checked the counter. The machine was busy, so each row has its own baselines. Single runs:
+
+| Version | Delay per delivery | Updates/s alone; beside `Add`s | `Add`s' p50 alone; p50 and p99 beside updates, in ms | With a second shard in the update |
+|---|---|---|---|---|
+| Before | None | 283; 50 | 12; 30, 374 | 165/s; 82, 354 |
+| Before | 2 ms | 132; 42 | 26; 283, 773 | 20/s; 2,815, 4,935, and 1,358 `Add`s failed |
+| Cause 1 | 2 ms | 247; 126 | 24; 424, 1,518 | 32/s; 1,951, 4,441 |
+| Causes 1 and 2 | 2 ms | 164; 67 | 22; 52, 1,222 | 42/s; 2,637, 4,931 |
+| All three | None | 770; 148 | 4; 9, 29 | 119/s; 9, 28 |
+| All three | 2 ms | 155; 29 | 21; 46, 71 | 23/s; 52, 110 |
+| **And shared time** | None | 331; 130 | 8; 36, 93 | 89/s; 42, 120 |
+| **And shared time** | 2 ms | 67; 20 | 44; 106, 276 | 23/s; 78, 149 |
+
+A batch costs two replications and a round trip, or about four turns. With strict alternation, owners kept 19% of their rate. So further queued owners now go first for as long as the batch has
+already waited, up to 60 ms in all, which left them 30 to 39%. The faster rates of the first rows came from starving the `Add`s.
+
+## 13. A default turn cannot be halved
+
+P4 forbids a function to see a value before that is committed, and a commit needs a sync on a majority of machines. So between the starts of two functions on one row lie, in sequence:
+
+1. The first function's result travels from its client to a replica.
+2. That replica is the leader, which must order and validate it, and it travels on to a second replica.
+3. That one syncs it, and the news travels to the next client.
+
+A relayed grant takes exactly these three crossings and one sync. The only design with fewer has clients send to all replicas, as in Fast Paxos. That makes two crossings, but needs all three replicas,
+so it fails with one down, which is when rows saturate. Its bound is a factor of 1.5 with a free sync. Across shards, the commit is known only where the votes meet, which the next client could do itself at the same three crossings.
+Today that takes five: the votes go to the client, and the decision goes back. So at most 1.67 remains there.
+
+Doubling needs the function to run at the leader, or to see an uncommitted value. `Add`, the steps of a one-shot transaction and `ReadPendingWrites` offer those.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -105,22 +104,8 @@ func (l *primaryLeader) isLockOfOlderRetry(t *transaction, name []byte) bool {
 }
 
 func (l *primaryLeader) awaitRelease(t *transaction, name, key []byte) {
-	if t.isCrossShard() || t.request.LockOwner != 0 {
-		l.grantWaits = append(l.grantWaits, lockWait{t, l.env.Now() + timing.CrossShardGrantTimeout})
-	}
-	// The empty key has a lock too.
-	t.awaitedLock = append([]byte{}, name...)
-	l.startLockWait(t, key)
+	l.startGrantWait(t, name, key, 0)
 	var waiting waitList
 	l.waiters.wait(&waiting, func() { l.tryVote(t, nil) })
 	l.advisory.AwaitRelease(name, func() { l.waiters.wake(&waiting) })
-}
-
-// endGrantWait lets t go ahead of a younger owner, which fails validation and keeps its age. Otherwise t is refused.
-func (l *primaryLeader) endGrantWait(t *transaction) {
-	if l.advisory.IsHeld(t.awaitedLock) && !l.advisory.isHeldByOlder(t.awaitedLock, t.request) {
-		l.tryVote(t, nil)
-	} else {
-		l.endLockWait(t)
-	}
 }

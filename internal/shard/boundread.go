@@ -58,6 +58,9 @@ func (rd *read) includePendingWrite(key []byte) bool {
 	if !found || !rd.request.ReadPendingWrites && rd.relayedLock == nil && !writer.isDecidedFor(rd) {
 		return false
 	}
+	if rd.leader.hasWriteBeforeOwner(key) {
+		return false
+	}
 	_, isPending := writer.findPendingWrite(key)
 	if isPending {
 		rd.at = max(rd.at, writer.commitTimestamp)

@@ -31,12 +31,16 @@ type lockService struct {
 	env     actor.Env
 	waits   advisoryWaitTable
 	waiters *waiterQueue
+	// addBatches is indexed by key.
+	addBatches map[string]*addBatch
 	// onGrant answers a request that has all of its locks.
 	onGrant func(lockRequest)
 }
 
 func newLockService(env actor.Env, budget *locks.Budget, waiters *waiterQueue, onGrant func(lockRequest)) *lockService {
-	return &lockService{Advisory: locks.NewAdvisory(timing.AdvisoryLockTTL, budget), env: env, waiters: waiters, onGrant: onGrant}
+	return &lockService{
+		Advisory: locks.NewAdvisory(timing.AdvisoryLockTTL, budget), env: env, waiters: waiters, addBatches: map[string]*addBatch{}, onGrant: onGrant,
+	}
 }
 
 // releaseLater frees the locks of owner after the waiters that are ready have run.

@@ -49,8 +49,9 @@ type primaryLeader struct {
 	// lastOwnerCommit is the highest commit timestamp of a transaction with advisory locks.
 	lastOwnerCommit kv.Timestamp
 	// lockWaits and grantWaits, the waits for an advisory lock that may be deadlocks, are in deadline order.
-	lockWaits, grantWaits []lockWait
-	waiters               waiterQueue
+	lockWaits  []lockWait
+	grantWaits []grantWait
+	waiters    waiterQueue
 
 	confirmations confirmationQueue
 	direct        directReads
@@ -124,7 +125,8 @@ func (l *primaryLeader) tick() {
 	l.epochs.used.RecordEpoch(l.timeline, l.maxTimestamp.Epoch())
 	l.transactions.reportInDoubt()
 	l.advisory.tick()
-	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits, l.endLockWait), l.expireLockWaits(l.grantWaits, l.endGrantWait)
+	l.lockWaits = l.expireLockWaits(l.lockWaits, l.endLockWait)
+	l.expireGrantWaits()
 	l.shipper.tickStream()
 	l.fetcher.tick()
 }

@@ -138,7 +138,7 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 		l.voteNo(t, failure, key)
 		return
 	}
-	if l.waitForIntents(t) || l.waitForLocks(t) {
+	if l.waitForIntents(t) || l.joinAddBatch(t) || l.waitForLocks(t) {
 		return
 	}
 	if l.waitForAdvisoryLocks(t) || l.waitForDirectReads(t) {
