@@ -30,7 +30,7 @@ because its own threads shared its one core, and it compared itself with drained
 
 - The wait in the run queues counts only by the share of the cores' busy time that other processes have.
 - Draining peers are left out of the comparison.
-- At most about a third of a node's neighborhood drains for CPU. A further node replaces one of them only if it waits three times as long.
+- At most a third of a node's neighborhood drains for CPU. A further node replaces one of them only if it waits three times as long.
 
 ## Shedding stopped on slow nodes
 
@@ -62,3 +62,31 @@ The new build also had other changes. No other verdict fired in it, also not at 
 | Beside the busy loops | 400 to 2,600 µs |
 
 The sequencer's minimum was therefore lowered from 300 to 120 µs, which those runs did not have.
+
+## A slow follower that a quorum needs
+
+Beside the busy loops, the drained node used only 0.55 cores, and a log sync still took 7.7 ms. Its own work was not in the way. Each of the writer's wake-ups waited for a
+whole time slice, because nodes [turn wake-up preemption off](thread-preemption.md). A C program beside two busy loops on one core woke 3,586 µs late under `SCHED_BATCH`, 240 under `SCHED_NORMAL`, and 199 with a slice of 0.1 ms as well.
+
+| Option | Verdict |
+|---|---|
+| **`SCHED_NORMAL` from the first long wait until the verdict ends** | Chosen. It would hide the signal, and the leaderships would return and leave again. So one thread sleeps six times per sample under `SCHED_BATCH`, and its wait is the lower bound. |
+| **Checkpoints and compactions plan with a quarter of the cores**, unless they are urgent | Chosen. The idle loops of a drained node would offer them cores that it does not have. Not measured by itself. |
+| Postponing the application of entries | Not built. The workers were 11 to 14% busy, and entries are logged and acknowledged outside them already. |
+| A temporary log-only replica on a healthy node | Not built. It needs a membership change and a log tail per shard, which takes longer than these 10 s episodes last, and it cannot lead if the other voter fails. |
+
+One verified run followed, on 6 + 2 machines with a round trip of 120 ms, at 150,000 commits/s for 90 s. It had no miss, a p99 of 79 ms and a lag p99 of 557 ms. It switched the policy only with the verdict.
+
+| Event | One generator's p99 per second, in ms |
+|---|---|
+| No fault | 42 to 69 |
+| A primary is killed | 43 to 115 |
+| Busy loops beside a second one, whose log sync took 3.3 ms | 391 in the first second, then 63 to 108 |
+| The dead node restarts after 30 s, and catches up in 3 s at up to 357 MB/s | 45 to 118, at the full rate |
+
+The first second's p99 is the time for which the node leads without CPU. That is why the policy now changes at the first sample, and the verdict is no longer left to the next heartbeat.
+
+The catch-up needed no further pacing. The fall to 45,000 commits/s that was once seen had all nodes on one saturated disk.
+
+Node 1 of that run lost up to 2.6 cores to its host. It gave up the sequencer 1.7 s after its start, and drained three times, for 12 to 21 s or longer. Once a second node drained with it while a
+third was dead, and the p99 rose to 184 ms. The limit of a third is now rounded down.

@@ -17,7 +17,12 @@ func (s *server) limitBackgroundJobs() {
 	runPeriodically(s.runtime.Context(), backgroundLimitInterval, func() {
 		loopTime, jobTime := s.runtime.GetBusyTime(), background.GetStats().BusyTime
 		usage := background.Usage{Interval: backgroundLimitInterval, LoopTime: loopTime - previousLoopTime, JobTime: jobTime - previousJobTime}
-		limit := policy.UpdateCoreLimit(runtime.GOMAXPROCS(0), usage)
+		coreCount := runtime.GOMAXPROCS(0)
+		if s.isStarved.Load() {
+			// The loops of a drained node leave cores that it does not have.
+			coreCount = (coreCount + 3) / 4
+		}
+		limit := policy.UpdateCoreLimit(coreCount, usage)
 		if previousLoopTime, previousJobTime = loopTime, jobTime; s.areCheckpointsUrgent() || s.engine.IsCompactionUrgent() {
 			limit = background.Unlimited
 		}

@@ -23,6 +23,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,6 +68,8 @@ type server struct {
 	budgets    budgets
 	assignment actor.Assignment
 	logger     *slog.Logger
+	// isStarved is the latest result of control.Agent.RecordCPUWait.
+	isStarved atomic.Bool
 	// These are nil without TLS.
 	credentials        *security.Credentials
 	sessions           *sessionTable

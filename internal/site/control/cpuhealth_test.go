@@ -46,7 +46,7 @@ func TestNodeDrainsOnlyIfItWaitsLongerForACoreThanMostPeers(t *testing.T) {
 		expected       []uint32
 	}{
 		"one slow node":     {[]time.Duration{3000, 100, 100, 100, 100}, false, version.V6, 2, []uint32{1}},
-		"two slow nodes":    {[]time.Duration{3000, 3000, 100, 100, 100}, false, version.V6, 3, []uint32{1, 2}},
+		"two slow nodes":    {[]time.Duration{3000, 3000, 100, 100, 100, 100}, false, version.V6, 3, []uint32{1, 2}},
 		"a slow site":       {[]time.Duration{3000, 2000, 2500, 2000, 3000}, false, version.V6, 1, nil},
 		"below the minimum": {[]time.Duration{110, 20, 20, 20, 20}, false, version.V6, 1, nil},
 		"the same cores":    {[]time.Duration{3000, 100, 100, 100, 100}, true, version.V6, 1, nil},
@@ -54,12 +54,12 @@ func TestNodeDrainsOnlyIfItWaitsLongerForACoreThanMostPeers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiteAtVersion(t, config.Primary, len(test.waitsUs), test.version)
-			s.reportCPUWaits(time.Second, test.sharesCores, 100, 100, 100, 100, 100)
+			s.reportCPUWaits(time.Second, test.sharesCores, 100, 100, 100, 100, 100, 100)
 			s.reportCPUWaits(700*time.Millisecond, test.sharesCores, test.waitsUs...)
 			s.requireSlowCPUs(test.expectedLeader, test.expected...)
 			s.reportCPUWaits(5*time.Second, test.sharesCores, test.waitsUs...)
 			s.requireSlowCPUs(test.expectedLeader, test.expected...)
-			s.reportCPUWaits(timing.MinSlowHoldTime+4*time.Second, test.sharesCores, 100, 100, 100, 100, 100)
+			s.reportCPUWaits(timing.MinSlowHoldTime+4*time.Second, test.sharesCores, 100, 100, 100, 100, 100, 100)
 			s.requireSlowCPUs(1)
 		})
 	}
@@ -71,6 +71,16 @@ func TestShortLackOfCPUMovesNothing(t *testing.T) {
 		s.reportCPUWaits(300*time.Millisecond, false, 100, 100, 100)
 		s.reportCPUWaits(200*time.Millisecond, false, 5000, 100, 100)
 		s.requireSlowCPUs(1)
+	}
+}
+
+func TestFirstLongWaitCountsAsStarvation(t *testing.T) {
+	s := newSiteAtVersion(t, config.Primary, 3, version.V6)
+	s.reportCPUWaits(time.Second, false, 100, 100, 100)
+	for wait, expected := range map[time.Duration]bool{timing.MinSlowCPUWait / 2: false, timing.MinSlowCPUWait: true} {
+		if isStarved := s.nodes[0].agent.RecordCPUWait(wait, 1); isStarved != expected {
+			t.Errorf("a wait of %v returned isStarved %t, expected %t", wait, isStarved, expected)
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -67,6 +69,11 @@ func (a *Agent) sendHeartbeat(node kv.NodeID, counters Counters) {
 	if intermediate, forwarded := a.detector.ForwardHeartbeat(node, heartbeat); forwarded != nil {
 		a.env.Send(intermediate, forwarded)
 	}
+}
+
+// RecordCPUWait is detector.Detector.RecordCPUWait.
+func (a *Agent) RecordCPUWait(wait time.Duration, poolID uint64) (isStarved bool) {
+	return a.detector.RecordCPUWait(wait, poolID)
 }
 
 func (a *Agent) publishRoutes() {

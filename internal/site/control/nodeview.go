@@ -126,11 +126,6 @@ func (n *nodeView) adoptProgress(update *wire.SiteProgress, isChecked bool) bool
 	return true
 }
 
-// RecordCPUWait is detector.Detector.RecordCPUWait.
-func (n *nodeView) RecordCPUWait(wait time.Duration, poolID uint64) {
-	n.detector.RecordCPUWait(wait, poolID)
-}
-
 // SetDiskUsage replaces what the node announces about its disk.
 func (n *nodeView) SetDiskUsage(usage *wire.DiskUsage) { n.diskUsage = usage }
 

@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -30,9 +31,12 @@ type cpuHealth struct {
 }
 
 // RecordCPUWait takes the mean wait for a core of the last heartbeat interval, or zero if that is unknown. poolID is that of wire.Heartbeat.
-func (d *Detector) RecordCPUWait(wait time.Duration, poolID uint64) {
+// It reports whether the node lacks CPU, which it does from the first sample that could lead to the verdict.
+func (d *Detector) RecordCPUWait(wait time.Duration, poolID uint64) (isStarved bool) {
 	copy(d.cpu.samples[1:], d.cpu.samples[:])
 	d.cpu.samples[0], d.cpu.poolID = wait, poolID
+	limit := d.updateCPUHealth()
+	return wait >= limit || d.HasSlowCPU()
 }
 
 func (h *cpuHealth) getMedian() time.Duration {
@@ -50,9 +54,9 @@ func (h *cpuHealth) getReportedWait() time.Duration {
 	return max(h.getMedian(), slices.Max(h.samples[:onsetSampleCount]))
 }
 
-// updateCPUHealth runs once per heartbeat interval. It compares with the peers that could take the leaderships:
+// updateCPUHealth returns the wait from which the node drains. It compares with the peers that could take the leaderships:
 // a draining one has less to do, and one on the same cores is no alternative, however its samples differ.
-func (d *Detector) updateCPUHealth() {
+func (d *Detector) updateCPUHealth() (limit time.Duration) {
 	h, controlNodes := &d.cpu, d.groups[len(d.groups)-1].GetNodes()
 	var waits, controlWaits []time.Duration
 	for p := range d.listLiveNeighbors {
@@ -62,12 +66,13 @@ func (d *Detector) updateCPUHealth() {
 			}
 		}
 	}
-	wait := h.getSustainedWait()
+	wait, limit := h.getSustainedWait(), math.MaxInt64
+	if slices.Sort(waits); len(waits) > 0 {
+		limit = max(timing.MinSlowCPUWait, cpuRatio*waits[len(waits)/2])
+	}
 	if d.hasTooManySlowerPeers() {
 		h.drain.slowUntil = min(h.drain.slowUntil, d.clock)
-	} else if len(waits) > 0 {
-		slices.Sort(waits)
-		limit := max(timing.MinSlowCPUWait, cpuRatio*waits[len(waits)/2])
+	} else {
 		h.drain.compareWithLimit(wait, limit, wait >= limit, d.clock)
 	}
 	if len(controlWaits) > 0 && slices.Contains(controlNodes, uint32(d.self)) {
@@ -75,9 +80,10 @@ func (d *Detector) updateCPUHealth() {
 	} else {
 		h.sequencer.unsuspectedAt = d.clock
 	}
+	return limit
 }
 
-// hasTooManySlowerPeers keeps more than about a third of the nodes from draining for CPU, which would overload the rest.
+// hasTooManySlowerPeers keeps more than a third of the live nodes from draining for CPU, which would overload the rest.
 // A node replaces one of them only if it is much slower.
 func (d *Detector) hasTooManySlowerPeers() bool {
 	wait, nodeCount, slowerCount := d.cpu.getSustainedWait()/cpuRatio, 1, 0
@@ -89,7 +95,7 @@ func (d *Detector) hasTooManySlowerPeers() bool {
 			slowerCount++
 		}
 	}
-	return slowerCount >= max((nodeCount+1)/3, 1)
+	return slowerCount >= max(nodeCount/3, 1)
 }
 
 // HasSlowCPU reports whether this node waits much longer for a core than its peers do.

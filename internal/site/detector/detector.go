@@ -213,7 +213,6 @@ func (d *Detector) Tick() bool {
 	d.updateOtherSiteContact()
 	d.updateCrossSiteRoutes()
 	d.forwardedPeers = slices.AppendSeq(d.forwardedPeers, d.listForwardedStandbyNodes)
-	d.updateCPUHealth()
 	d.updateDiskHealth(stats)
 	d.updateNetworkHealth()
 	d.isDiskSpaceLow = stats.LowSpace

@@ -9,7 +9,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func setBatchPolicy() error { return applyToThreads(os.Getpid(), "SCHED_BATCH", setThreadPolicy) }
+// setBatchPolicy switches all threads between SCHED_NORMAL and SCHED_BATCH.
+func setBatchPolicy(isBatch bool) error {
+	return applyToThreads(os.Getpid(), "the scheduling policy", func(threadID int) error { return setThreadPolicy(threadID, isBatch) })
+}
 
 // applyToThreads repeats its pass over the threads of a process, because one that it has not reached may start another. name is for an error.
 func applyToThreads(processID int, name string, apply func(threadID int) error) error {
@@ -30,12 +33,16 @@ func applyToThreads(processID int, name string, apply func(threadID int) error) 
 	return nil
 }
 
-func setThreadPolicy(threadID int) error {
+func setThreadPolicy(threadID int, isBatch bool) error {
+	var from, to uint32 = unix.SCHED_BATCH, unix.SCHED_NORMAL
+	if isBatch {
+		from, to = to, from
+	}
 	attributes, err := unix.SchedGetAttr(threadID, 0)
-	if err != nil || attributes.Policy != unix.SCHED_NORMAL {
+	if err != nil || attributes.Policy != from {
 		return err
 	}
-	attributes.Policy = unix.SCHED_BATCH
+	attributes.Policy = to
 	return unix.SchedSetAttr(threadID, attributes, 0)
 }
 

@@ -37,3 +37,24 @@ func TestPolicyAppliesToExistingAndLaterThreads(t *testing.T) {
 		}
 	}
 }
+
+func TestStarvedProcessPreemptsUntilItRecovers(t *testing.T) {
+	if initial, err := unix.SchedGetAttr(0, 0); err != nil || initial.Policy != unix.SCHED_NORMAL && initial.Policy != unix.SCHED_BATCH {
+		t.Skipf("the test runs with the scheduling attributes %+v, error %v", initial, err)
+	}
+	if err := DisableWakeupPreemption(); err != nil {
+		t.Fatal(err)
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var meter WaitMeter
+	for _, expected := range []uint32{unix.SCHED_NORMAL, unix.SCHED_BATCH} {
+		if err := meter.SetStarved(expected == unix.SCHED_NORMAL); err != nil {
+			t.Fatal(err)
+		}
+		meter.Sample()
+		if actual, err := unix.SchedGetAttr(0, 0); err != nil || actual.Policy != expected {
+			t.Errorf("after a sample, the thread has the attributes %+v and error %v, expected policy %d", actual, err, expected)
+		}
+	}
+}

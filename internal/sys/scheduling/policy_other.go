@@ -2,4 +2,4 @@
 
 package scheduling
 
-func setBatchPolicy() error { return nil }
+func setBatchPolicy(bool) error { return nil }

@@ -19,24 +19,44 @@ type cpuCounters struct {
 }
 
 // WaitMeter measures how long the process waits for the CPU. The zero value is ready for use.
-type WaitMeter struct{ previous cpuCounters }
+type WaitMeter struct {
+	previous  cpuCounters
+	isStarved bool
+}
+
+// SetStarved suspends DisableWakeupPreemption while other processes take the cores. No core is idle then,
+// and a thread that does not preempt waits for a whole time slice at every wake-up. See journal/slow-machines.md.
+func (m *WaitMeter) SetStarved(isStarved bool) error {
+	if isStarved == m.isStarved || !isPreemptionDisabled.Load() {
+		return nil
+	}
+	m.isStarved = isStarved
+	return setBatchPolicy(!isStarved)
+}
 
 // Sample describes the time since its previous call. The first result, and every one on a system without these counters, is zero.
+// While the process is starved, it takes tens of milliseconds to measure the wait without preemption, so that the remedy does not hide the cause.
 func (m *WaitMeter) Sample() CPUSample {
+	var probeWait time.Duration
+	if m.isStarved {
+		probeWait = probeBatchWait()
+	}
 	current, poolID, err := readCPUCounters()
 	previous := m.previous
 	if m.previous = current; err != nil || previous.timesliceCount == 0 {
 		return CPUSample{}
 	}
-	return CPUSample{Wait: current.computeWaitSince(previous), PoolID: poolID}
+	return CPUSample{Wait: current.computeWaitSince(previous, probeWait), PoolID: poolID}
 }
 
-func (c cpuCounters) computeWaitSince(previous cpuCounters) time.Duration {
+// computeWaitSince takes minRunQueueWait for each time slice if the threads' mean is lower.
+func (c cpuCounters) computeWaitSince(previous cpuCounters, minRunQueueWait time.Duration) time.Duration {
 	runTime, wait, count := c.runTime-previous.runTime, c.runQueueTime-previous.runQueueTime, c.timesliceCount-previous.timesliceCount
 	if count <= 0 || runTime <= 0 || wait < 0 {
 		// A thread has exited, and its counters with it.
 		return 0
 	}
+	wait = max(wait, minRunQueueWait*time.Duration(count))
 	// The process bears the stolen time in proportion to its use of the cores. That share of its wait in the run queues is for its own threads.
 	ownShare := float64(runTime) / float64(max(c.coreBusyTime-previous.coreBusyTime, runTime))
 	wait = time.Duration((1-ownShare)*float64(wait) + ownShare*float64(max(c.coreStolenTime-previous.coreStolenTime, 0)))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"os"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -36,15 +37,39 @@ func readCPUCounters() (counters cpuCounters, poolID uint64, err error) {
 // addThreads and addCores parse only what they need. The procfs package allocates 240 KB per sample.
 func (c *cpuCounters) addThreads() error {
 	threadIDs, err := listThreadIDs(os.Getpid())
-	buffer := make([]byte, 64)
 	for _, threadID := range threadIDs {
-		// An error means that the thread has exited.
-		if fields := parseIntegers(readPrefix("/proc/self/task/"+strconv.Itoa(threadID)+"/schedstat", buffer)); len(fields) >= 3 {
-			c.runTime, c.runQueueTime = c.runTime+time.Duration(fields[0]), c.runQueueTime+time.Duration(fields[1])
-			c.timesliceCount += fields[2]
-		}
+		c.addThread(threadID)
 	}
 	return err
+}
+
+// addThread adds nothing for a thread that has exited.
+func (c *cpuCounters) addThread(threadID int) {
+	var buffer [64]byte
+	if fields := parseIntegers(readPrefix("/proc/self/task/"+strconv.Itoa(threadID)+"/schedstat", buffer[:])); len(fields) >= 3 {
+		c.runTime, c.runQueueTime = c.runTime+time.Duration(fields[0]), c.runQueueTime+time.Duration(fields[1])
+		c.timesliceCount += fields[2]
+	}
+}
+
+// probeBatchWait returns the mean wait in the run queue of the calling thread, which sleeps a few times under SCHED_BATCH.
+func probeBatchWait() time.Duration {
+	const sleepCount, sleepTime = 6, 2 * time.Millisecond
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	threadID := unix.Gettid()
+	if setThreadPolicy(threadID, true) != nil {
+		return 0
+	}
+	defer func() { _ = setThreadPolicy(threadID, false) }() // A thread that stays as it is only waits longer.
+	var before, after cpuCounters
+	before.addThread(threadID)
+	for range sleepCount {
+		// An interrupted sleep is a wake-up too.
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(sleepTime))), nil)
+	}
+	after.addThread(threadID)
+	return (after.runQueueTime - before.runQueueTime) / time.Duration(max(after.timesliceCount-before.timesliceCount, 1))
 }
 
 func (c *cpuCounters) addCores(cores *unix.CPUSet) error {

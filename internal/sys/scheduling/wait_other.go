@@ -2,7 +2,12 @@
 
 package scheduling
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
+
+func probeBatchWait() time.Duration { return 0 }
 
 func readCPUCounters() (cpuCounters, uint64, error) { return cpuCounters{}, 0, errors.ErrUnsupported }
 

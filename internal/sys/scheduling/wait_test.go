@@ -17,7 +17,7 @@ func TestWaitIsThatForOtherProcessesAndTheHypervisor(t *testing.T) {
 		"coarse core clocks": {cpuCounters{runTime: ms, timesliceCount: 10, coreStolenTime: 10 * ms}, ms},
 		"an exited thread":   {cpuCounters{runTime: ms, runQueueTime: -ms, timesliceCount: 10}, 0},
 	} {
-		if wait := test.counters.computeWaitSince(cpuCounters{}); wait != test.expected {
+		if wait := test.counters.computeWaitSince(cpuCounters{}, 0); wait != test.expected {
 			t.Errorf("%s: the wait is %v, expected %v", name, wait, test.expected)
 		}
 	}
