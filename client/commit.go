@@ -84,7 +84,8 @@ func (c *committer) finishCommit(e *exchange) *Error {
 		if c.omitsID {
 			copy(c.result.TransactionID[:], e.calls[0].response.Commit.TransactionId)
 		}
-		return nil
+		c.result.Durability = findDurability(e.calls)
+		return checkDurability(&c.commit, c.result.Durability)
 	}
 	conn, failure, isDefinite := summarizeFailures(e.calls)
 	switch {
@@ -93,7 +94,7 @@ func (c *committer) finishCommit(e *exchange) *Error {
 	case !isDefinite && c.omitsID:
 		failure = &Error{Kind: ErrOutcomeUnknown, Message: "the upload is too slow for the commit to be resolved: " + failure.Message, Cause: e.ctx.Err()}
 	case !isDefinite:
-		c.result.CommitTimestamp, failure = c.client.resolve(e.ctx, &c.commit, conn, failure)
+		failure = c.client.resolve(e.ctx, &c.commit, conn, failure, &c.result)
 	}
 	if failure != nil {
 		explainUnknownRangeDelete(&c.commit, failure)
@@ -150,9 +151,9 @@ func (c *Client) findCoordinatorShard(request *pb.CommitRequest) int {
 	return c.ShardOfKey(request.Mutations[0].Key)
 }
 
-// resolve determines the outcome of commit, whose call on failed ended with loss. It returns
-// the commit timestamp, ErrOutcomeUnknown, or another error if the attempt will never commit.
-func (c *Client) resolve(ctx context.Context, commit *pb.CommitRequest, failed *connection, loss *Error) (Timestamp, *Error) {
+// resolve determines the outcome of commit, whose call on failed ended with loss. It completes
+// result, or returns ErrOutcomeUnknown, or another error if the attempt will never commit.
+func (c *Client) resolve(ctx context.Context, commit *pb.CommitRequest, failed *connection, loss *Error, result *Result) *Error {
 	request := &pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}
 	retries := retrier{client: c, unlimited: true, lastFailure: loss}
 	target := destination{shard: c.findCoordinatorShard(commit), excluded: failed}
@@ -164,17 +165,18 @@ func (c *Client) resolve(ctx context.Context, commit *pb.CommitRequest, failed *
 		}
 		switch {
 		case failure == nil && response.Resolve.Committed:
-			return Timestamp(response.Resolve.CommitTimestamp), nil
+			result.CommitTimestamp, result.Durability = Timestamp(response.Resolve.CommitTimestamp), Durability(response.Resolve.Durability)
+			return checkDurability(commit, result.Durability)
 		case failure == nil && loss.isDefinite():
-			return 0, loss
+			return loss
 		case failure == nil:
-			return 0, newError(ErrUnavailable, "the attempt was aborted after its reply was lost: %s", loss.Message)
+			return newError(ErrUnavailable, "the attempt was aborted after its reply was lost: %s", loss.Message)
 		case failure.is(ErrOutcomeUnknown) && !failure.permanent:
 			failure.Kind = ErrUnavailable
 		}
 		target.exclude(selected.conn, failure)
 		if failure = retries.waitForRetry(ctx, failure); failure != nil {
-			return 0, &Error{Kind: ErrOutcomeUnknown, Message: failure.Message, Cause: ctx.Err(), TransactionID: TransactionID(commit.TransactionId)}
+			return &Error{Kind: ErrOutcomeUnknown, Message: failure.Message, Cause: ctx.Err(), TransactionID: TransactionID(commit.TransactionId)}
 		}
 	}
 }

@@ -20,8 +20,9 @@ type OneShot struct {
 	mutations  []*pb.Mutation
 	arena      arena
 	// byteCount is the total length of the keys and values.
-	byteCount int
-	failure   *Error
+	byteCount  int
+	failure    *Error
+	durability pb.Durability
 	// memory is nil until the first element is added. The elements are intact while generation equals its own.
 	memory     *memoryOwnership
 	generation uint64
@@ -60,7 +61,7 @@ func (o *OneShot) unshareMemory() {
 		return
 	}
 	shared := *o
-	if *o = (OneShot{byteCount: shared.byteCount, failure: shared.getFailure(), memory: &memoryOwnership{owner: o}}); o.failure != nil {
+	if *o = (OneShot{byteCount: shared.byteCount, failure: shared.getFailure(), durability: shared.durability, memory: &memoryOwnership{owner: o}}); o.failure != nil {
 		return
 	}
 	for _, condition := range shared.conditions {
@@ -172,7 +173,7 @@ func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, erro
 	runInLargeFrame(func() {
 		for isFinal := false; !isFinal; isFinal = u.finishAttempt() {
 			u.startAttempt()
-			u.commit, u.byteCount = pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations}, transaction.byteCount
+			u.commit, u.byteCount = pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations, Durability: transaction.durability}, transaction.byteCount
 			u.failure = u.lockAndCommit(&u.exchange)
 		}
 	})

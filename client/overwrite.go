@@ -64,7 +64,7 @@ func (u *update) lockAndCommit(e *exchange) *Error {
 	}
 	if u.locks.owner == 0 && len(keys)+len(u.locks.lockSet) > 0 {
 		// The commit does not depend on this read, so it keeps its own read point, or none.
-		source := reader{client: u.client, exchange: e, locks: &u.locks, isRetry: u.failureCount > 0}
+		source := reader{client: u.client, exchange: e, locks: &u.locks, isRetry: u.failureCount > 0, hasUnconfirmedRows: &u.attempt.hasUnconfirmedRows}
 		keys = u.locks.recordRequest(appendMissingKeys(nil, keys))
 		if _, err := source.get(e.ctx, keys, lockRequest{locks: &u.locks, keyCount: len(keys)}); err != nil {
 			failure, _ := errors.AsType[*Error](err)

@@ -54,6 +54,8 @@ type reader struct {
 	isRetry bool
 	// mayReadPendingWrites requires mayBind.
 	mayReadPendingWrites bool
+	// hasUnconfirmedRows, unless it is nil, is set by the reads that would otherwise wait for the standby.
+	hasUnconfirmedRows *bool
 	// binding belongs to point, unless it is nil.
 	binding *pb.LeaderBinding
 }
@@ -156,6 +158,7 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 						return nil, failure
 					}
 				}
+				r.recordUnconfirmedRows(response)
 				return response, nil
 			}
 			if usesFloor && failure.is(ErrUnavailable) {
@@ -266,6 +269,7 @@ func (r *reader) buildGet(scratch *getScratch, keys [][]byte) {
 	isOnOtherShard := func(key []byte) bool { return r.client.ShardOfKey(key) != r.client.ShardOfKey(keys[0]) }
 	scratch.request, scratch.point = pb.Request{Get: &scratch.get}, pb.ReadPoint{}
 	scratch.get = pb.GetRequest{Keys: keys, ReadPoint: &scratch.point, BindToLeader: r.mayBind, ReadPendingWrites: r.mayReadPendingWrites}
+	scratch.get.DefersStandbyWait = r.hasUnconfirmedRows != nil
 	scratch.get.Direct = r.mayBind && !r.avoidsDirectRead && r.point.Timestamp == 0 && (len(keys) == 1 || !slices.ContainsFunc(keys, isOnOtherShard))
 }
 
@@ -340,6 +344,7 @@ func (r *reader) scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error]
 		}
 		shard := r.client.findShardOfRange(keyRange)
 		request := &pb.ScanRequest{Range: keyRange.toProto(), ReadPoint: &pb.ReadPoint{}, BindToLeader: r.mayBind, Reverse: keyRange.Reverse}
+		request.DefersStandbyWait = r.hasUnconfirmedRows != nil
 		for pageRowCount, rowCount := firstPageRowCount, 0; ; pageRowCount = min(pageRowCount*pageGrowthFactor, maxPageRowCount) {
 			request.Limit = uint32(pageRowCount)
 			if rowCount < keyRange.Limit {

@@ -83,7 +83,7 @@ func (t *Txn) lockAndRead(keys [][]byte) ([]Value, error) {
 		if source.binding.GetPendingFetch() == 0 {
 			lock.previousPoint = &pb.ReadPoint{Timestamp: uint64(source.point.Timestamp), Timeline: uint64(source.point.Timeline)}
 		}
-		requested, source = appendMissingKeys(requested, t.observed.keys), reader{client: source.client, locks: t.locks, mayBind: true}
+		requested, source = appendMissingKeys(requested, t.observed.keys), reader{client: source.client, locks: t.locks, mayBind: true, hasUnconfirmedRows: source.hasUnconfirmedRows}
 	}
 	values, err := source.get(t.ctx, requested, lock)
 	if err != nil {

@@ -70,6 +70,7 @@ func (u *update) handleRead() {
 		stored := response.Get.Values[0]
 		value := Value{Data: slices.Clip(stored.Value), Found: stored.Found, Version: Timestamp(stored.Version)}
 		u.attempt.reader.adoptReadPoint(response.Get.ReadPoint)
+		u.attempt.reader.recordUnconfirmedRows(response)
 		u.attempt.recordRead(u.keys[0], value)
 		u.buildAndCommit(value)
 	case failure == nil || failure == errUnconfirmed:
@@ -87,7 +88,7 @@ func (u *update) buildAndCommit(value Value) {
 		if keys, conflict := u.findHotOverwrites(); len(keys) > 0 || conflict != nil || !u.tryStartCommit(&u.exchange) {
 			go u.continueBlocking(u.lockAndCommit)
 		}
-	case u.failure != nil || u.hasUnprovenRead():
+	case u.failure != nil || u.hasUnprovenRead() || u.attempt.needsStandbyForReads():
 		go u.continueBlocking(func(*exchange) *Error { return u.failure })
 	default:
 		u.finishSubmission()
@@ -102,7 +103,8 @@ func (u *update) buildWrites(value Value, txn *Txn) error {
 }
 
 func (u *update) handleCommit() {
-	if u.result.CommitTimestamp = findCommitTimestamp(u.exchange.calls); u.result.CommitTimestamp == 0 {
+	u.result.CommitTimestamp, u.result.Durability = findCommitTimestamp(u.exchange.calls), findDurability(u.exchange.calls)
+	if u.result.CommitTimestamp == 0 || checkDurability(&u.commit, u.result.Durability) != nil {
 		go u.continueBlocking(u.finishCommit)
 		return
 	}

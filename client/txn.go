@@ -46,6 +46,8 @@ type attempt struct {
 	grantTime time.Time
 	// hasOwnReadPoint means that the function itself, and not only the locks of its range deletes, has used a snapshot.
 	hasOwnReadPoint bool
+	// hasUnconfirmedRows means that a read has skipped its wait for the standby.
+	hasUnconfirmedRows bool
 	// isUploadSlow means that those locks, and their snapshot, would not outlast the upload of the commit.
 	isUploadSlow bool
 }
@@ -279,6 +281,7 @@ func (t *Txn) trackScan(keyRange Range) *scannedRange {
 func (a *attempt) buildCommitRequest(request *pb.CommitRequest) (int, *Error) {
 	a.readKeys = sortUniqueKeys(a.readKeys)
 	*request = pb.CommitRequest{ReadKeys: a.readKeys, Conditions: a.writes.conditions, Mutations: a.writes.mutations, LockOwner: a.locks.owner}
+	request.Durability = a.writes.durability
 	byteCount := a.writes.byteCount
 	for _, key := range a.readKeys {
 		byteCount += len(key)

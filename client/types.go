@@ -95,4 +95,6 @@ type Result struct {
 	TransactionID TransactionID
 	Timeline      TimelineID
 	AttemptCount  int
+	// Durability is what the transaction has got, if it or a policy has asked for DurabilityStandby.
+	Durability Durability
 }

@@ -91,7 +91,7 @@ func (u *update) runAttempts(fn func(*Txn) error) {
 
 func (u *update) startAttempt() {
 	source := reader{
-		client: u.client, exchange: &u.exchange, locks: &u.locks,
+		client: u.client, exchange: &u.exchange, locks: &u.locks, hasUnconfirmedRows: &u.attempt.hasUnconfirmedRows,
 		mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites, avoidsDirectRead: u.attempt.reader.avoidsDirectRead,
 	}
 	if u.failureCount > 0 {
@@ -130,6 +130,9 @@ func (u *update) finishAttempt() bool {
 			u.failure = newUnprovenReadError()
 		}
 	}
+	if u.failure == nil && u.result.CommitTimestamp == 0 {
+		u.confirmReads()
+	}
 	if u.failure == nil {
 		if u.result.CommitTimestamp != 0 {
 			u.locks.recordCommit(&u.commit)
@@ -165,7 +168,11 @@ func (c *Client) ViewStandby(ctx context.Context, fn func(*Txn) error) error {
 func (c *Client) view(ctx context.Context, source reader, fn func(*Txn) error) error {
 	retries := retrier{client: c}
 	for {
-		failure, err := (&attempt{ctx: ctx, reader: source}).run(fn)
+		current := &attempt{ctx: ctx, reader: source}
+		failure, err := current.run(fn)
+		if failure == nil && current.needsStandbyForReads() {
+			_, failure = c.confirmTimeline(ctx, current.reader.point.Timeline)
+		}
 		if failure == nil {
 			return err
 		}

@@ -139,6 +139,7 @@ func newGetCommand(a *app) *cobra.Command {
 func newPutCommand(a *app) *cobra.Command {
 	var valuePath string
 	var ifAbsent bool
+	var durability durabilityFlag
 	command := &cobra.Command{
 		Use:   "put KEY [VALUE]",
 		Short: "Set the value of a key",
@@ -154,6 +155,7 @@ func newPutCommand(a *app) *cobra.Command {
 	}
 	command.Flags().StringVar(&valuePath, "file", "", "read the value from `file`, or from standard input for -")
 	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "fail if the key exists")
+	durability.register(command)
 	// The input is read before --timeout starts.
 	var fileValue []byte
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
@@ -174,25 +176,33 @@ func newPutCommand(a *app) *cobra.Command {
 			transaction.RequireAbsent(arguments[0])
 		}
 		transaction.Put(arguments[0], arguments[1])
+		transaction.SetDurability(durability.value)
 		return a.commitAndPrint(ctx, db, &transaction)
 	})
 }
 
-// commitOutput is empty for a transaction that wrote nothing.
+// commitOutput has no timestamp and no ID for a transaction that wrote nothing.
 type commitOutput struct {
 	CommitTimestamp client.Timestamp `json:"commit_timestamp,omitempty,string"`
 	TransactionID   string           `json:"transaction_id,omitempty"`
+	// Durability is empty unless the transaction or a policy has asked for the standby.
+	Durability string `json:"durability,omitempty"`
 }
 
 func newCommitOutput(result client.Result) commitOutput {
-	if result.CommitTimestamp == 0 {
-		return commitOutput{}
+	output := commitOutput{Durability: (&durabilityFlag{result.Durability}).String()}
+	if result.CommitTimestamp != 0 {
+		output.CommitTimestamp, output.TransactionID = result.CommitTimestamp, result.TransactionID.String()
 	}
-	return commitOutput{CommitTimestamp: result.CommitTimestamp, TransactionID: result.TransactionID.String()}
+	return output
 }
 
 func (output commitOutput) writeText(w io.Writer) {
-	if output.CommitTimestamp != 0 {
+	switch {
+	case output.CommitTimestamp == 0:
+	case output.Durability != "":
+		fmt.Fprintf(w, "committed at timestamp %d with %s durability\n", output.CommitTimestamp, output.Durability)
+	default:
 		fmt.Fprintf(w, "committed at timestamp %d\n", output.CommitTimestamp)
 	}
 }

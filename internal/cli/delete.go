@@ -21,6 +21,7 @@ type deleteCommand struct {
 	app                *app
 	prefix, start, end string
 	atomic, dryRun     bool
+	durability         durabilityFlag
 }
 
 func newDeleteCommand(a *app) *cobra.Command {
@@ -42,6 +43,7 @@ With --atomic, it is one transaction, which fails if the rows exceed its limits.
 	command.Flags().StringVar(&d.start, "start", "", "first `key` of the range, inclusive")
 	command.Flags().StringVar(&d.end, "end", "", "last `key` of the range, exclusive")
 	command.Flags().BoolVar(&d.atomic, "atomic", false, "delete the prefix or range in one transaction")
+	d.durability.register(command)
 	addJobFlags(command)
 	command.Flags().BoolVar(&d.dryRun, "dry-run", false, "count the rows of the prefix or range, and delete nothing")
 	deleteAtomically := d.bind(a, command, d.commitDeletion).RunE
@@ -62,6 +64,8 @@ func (d *deleteCommand) checkArguments(command *cobra.Command, keys []string) er
 		return errors.New("expected either keys or --prefix, or --start with --end")
 	case d.dryRun && (hasKeys || d.atomic):
 		return errors.New("--dry-run needs --prefix or a range, without --atomic")
+	case isSet("durability") && !hasKeys && !d.atomic:
+		return errors.New("--durability needs keys or --atomic; the deletion of a prefix or range always waits for the standby")
 	case isSet("timeout") && !hasKeys && !d.atomic:
 		return errors.New("--timeout needs keys or --atomic")
 	case hasBounds && (d.start == "" || d.end == ""):
@@ -100,6 +104,7 @@ func (d *deleteCommand) buildDeletion() (deletion, error) {
 
 func (d *deleteCommand) commitDeletion(ctx context.Context, db *client.Client, keys [][]byte) error {
 	var transaction client.OneShot
+	transaction.SetDurability(d.durability.value)
 	for _, key := range keys {
 		transaction.Delete(key)
 	}

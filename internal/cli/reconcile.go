@@ -2,13 +2,11 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"io"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
@@ -35,11 +33,7 @@ func (a *app) withReconciliationLog(ctx context.Context, action func(*adminclien
 	if cause := adminclient.DescribeMissingEntries(connection.Status); cause != "" {
 		a.reportProgress("Warning: %s; see `plimsoll status`.", cause)
 	}
-	err = action(connection)
-	if rpcStatus, isRPCError := status.FromError(err); err != nil && isRPCError {
-		return errors.New(rpcStatus.Message())
-	}
-	return err
+	return unwrapRPCError(action(connection))
 }
 
 // newMergeReporter returns a function that reports the remaining batches of a merge, at most once a second.

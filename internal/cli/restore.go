@@ -20,7 +20,7 @@ import (
 
 func newRestoreCommand(a *app) *cobra.Command {
 	var dryRun, list bool
-	options := backup.RestoreOptions{WriteReconciliationLog: a.writeReconciliationLog}
+	options := backup.RestoreOptions{WriteReconciliationLog: a.writeReconciliationLog, WriteDeclarations: a.restoreDeclarations}
 	command := &cobra.Command{
 		Use:   "restore LOCATION",
 		Short: "Load a backup into an empty deployment",

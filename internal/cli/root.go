@@ -77,7 +77,8 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 		newBackupCommand(a), newDeleteCommand(a), newExportCommand(a), newGetCommand(a), newImportCommand(a),
 		newPutCommand(a), newRestoreCommand(a), newJobCommand(a), newScanCommand(a), newTxnCommand(a), newUndoCommand(a), newWatchCommand(a))
 	addCommandGroup(root, "Operations",
-		newAuditCommand(a), newCompactCommand(a), newNodeCommand(a), newPromoteCommand(a), newReconcileCommand(a), newRejoinCommand(a), newSiteCommand(a), newSnapshotCommand(a),
+		newAuditCommand(a), newCompactCommand(a), newNodeCommand(a), newPolicyCommand(a), newPromoteCommand(a), newReconcileCommand(a),
+		newRejoinCommand(a), newSiteCommand(a), newSnapshotCommand(a),
 		newStandbyCommand(a), newStatusCommand(a), newSwitchoverCommand(a), newUpgradeCommand(a), newVerifyCommand(a), newWitnessCommand(a))
 	addCommandGroup(root, "Testing", newBenchCommand(a), newDrillCommand(a), newFloorCommand(a))
 	return root

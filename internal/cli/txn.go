@@ -29,6 +29,7 @@ type txnRead struct {
 
 func newTxnCommand(a *app) *cobra.Command {
 	var timeout time.Duration
+	var durability durabilityFlag
 	command := &cobra.Command{
 		Use:   "txn [STATEMENT...]",
 		Short: "Run several statements as one transaction",
@@ -53,11 +54,12 @@ Put an operand with spaces or binary data in double quotes: "two words", "\x00\n
 				return err
 			}
 			return a.runTransaction(command.Context(), timeout, func(ctx context.Context, db *client.Client) error {
-				return a.runScript(ctx, db, script)
+				return a.runScript(ctx, db, script, durability.value)
 			})
 		},
 	}
 	registerTimeoutFlag(command, &timeout)
+	durability.register(command)
 	return command
 }
 
@@ -69,9 +71,10 @@ func splitLines(text string) []string {
 	return strings.Split(strings.ReplaceAll(text, "\n", "\r"), "\r")
 }
 
-func (a *app) runScript(ctx context.Context, db *client.Client, script txnscript.Script) error {
+func (a *app) runScript(ctx context.Context, db *client.Client, script txnscript.Script, durability client.Durability) error {
 	var reads []txnscript.Read
 	result, err := db.UpdateWithResult(ctx, func(txn *client.Txn) (err error) {
+		txn.SetDurability(durability)
 		reads, err = script.Run(txn)
 		return err
 	})

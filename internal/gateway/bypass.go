@@ -95,6 +95,7 @@ type bypassedRead struct {
 	arrivalTime time.Duration
 	// These are from the client's request.
 	id, requestedTimeline uint64
+	defersStandbyWait     bool
 }
 
 // ReadSink receives the response to a read of one key, whose memory is reused.
@@ -136,6 +137,9 @@ func isBypassable(request *pb.Request, encodedBytes int) bool {
 	if get.ReadPendingWrites {
 		getBytes += flagBytes
 	}
+	if get.DefersStandbyWait {
+		getBytes += flagBytes
+	}
 	if get.ReadPoint != nil {
 		getBytes += 1 + protowire.SizeBytes(0)
 	}
@@ -169,7 +173,7 @@ func (b *ReadBypass) PlanRead(request *pb.Request, sink ReadSink, options *CallO
 		slot.read.Store(r)
 	}
 	r.keys[0], r.view, r.sink, r.caller, r.arrivalTime = get.Keys[0], view, sink, options.Caller, arrivalTime
-	r.id, r.requestedTimeline = request.Id, get.ReadPoint.GetTimeline()
+	r.id, r.requestedTimeline, r.defersStandbyWait = request.Id, get.ReadPoint.GetTimeline(), get.DefersStandbyWait
 	read := &r.read
 	read.Shard, read.RequestId, read.Timeline, read.Timestamp = uint32(shard), requestID, view.timeline, uint64(kv.Epoch(view.epoch.Load()).Timestamp())
 	read.Keys, read.ReadPendingWrites, read.ByteLimit, read.StrictByteLimit = r.keys[:], get.ReadPendingWrites, maxBypassValueBytes, true
@@ -226,7 +230,7 @@ func (b *ReadBypass) StartReads(reads []*wire.Read) {
 // FinishRead runs on a worker's loop. It returns false if result must be sent to the gateway.
 // Otherwise it has retained nothing of result, and the worker must not use the request any more.
 func (b *ReadBypass) FinishRead(result *wire.ReadResult, now time.Duration) bool {
-	if len(result.Values) != 1 {
+	if len(result.Values) != 1 || result.UnconfirmedTimestamp != 0 {
 		return false
 	}
 	slot := b.claimSlot(result.RequestId)

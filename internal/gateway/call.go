@@ -101,6 +101,7 @@ type Call struct {
 	largeWrite *largeWriteShare
 	// bindingCheck is set for a read at a bound read point, and is not in requests.
 	bindingCheck *bindingCheck
+	standby      standbyWait
 	// mayHaveCommitted is set once failing with anything but OUTCOME_UNKNOWN would be wrong.
 	mayHaveCommitted bool
 	// isAnswered precedes isFinished for a commit that has reported votes.
@@ -151,6 +152,9 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 		call.readPoint, call.operation = request.Begin.ReadPoint, beginOperation{}
 	default:
 		call.response.GetTopology = g.GetTopology()
+	}
+	if call.rejection == nil {
+		call.rejection = call.planStandbyWait(request, options.Internal)
 	}
 	if call.rejection = cmp.Or(call.rejection, planner.checkReadPoint(call.readPoint)); call.rejection != nil {
 		call.operation = nil
@@ -205,7 +209,7 @@ func countOperations(request *pb.Request) (count int) {
 func (g *Gateway) Submit(call *Call) {
 	if call.rejection == nil && call.operation != nil {
 		call.arrivalTime = cmp.Or(call.arrivalTime, g.env.Now())
-		if call.rejection = cmp.Or(g.checkSite(call), call.checkRateLimit(g.env.Now())); call.rejection == nil {
+		if call.rejection = cmp.Or(g.checkSite(call), g.checkDurability(call), call.checkRateLimit(g.env.Now())); call.rejection == nil {
 			if call.rejection = g.calls.overload.checkCall(call, g.env.Now()); call.rejection != nil {
 				g.stats.OverloadRefusalCount.Add(1)
 			}
@@ -249,6 +253,8 @@ func (g *Gateway) describeWait(call *Call) string {
 		return "the primary that raises the standby's cut to the read point"
 	case &g.lease.waiters:
 		return "the standby that grants its read lease"
+	case &g.standbyWaiters:
+		return "the standby, which must confirm the durable rows,"
 	case &g.lagWaiters:
 		return "the standby, whose lag exceeds the limit,"
 	}

@@ -18,6 +18,8 @@ type callTable struct {
 	largeWrites largeWriteWindow
 	pacer       writePacer
 	slots       slotPool
+	// waitForStandby is services.waitForStandby.
+	waitForStandby func(call *Call, err *pb.Error) bool
 
 	// Every unfinished call is in one of these queues.
 	ordinary, pins, digests timeoutQueue[Call]
@@ -45,7 +47,7 @@ func newCallTable(env actor.Env, config Config, stats *Stats, requests *requestT
 
 // finishCall releases what call holds and replies with err or, if err is nil, with call.response.
 func (t *callTable) finishCall(call *Call, err *pb.Error) {
-	if call.isFinished {
+	if call.isFinished || call.standby.isPresent() && t.waitForStandby(call, err) {
 		return
 	}
 	call.isFinished = true
@@ -94,6 +96,8 @@ func (t *callTable) sendResponse(call *Call, err *pb.Error) {
 	if call.isAnswered = true; err != nil {
 		// A read may have its result already, while its binding check has failed.
 		call.response.Error, call.response.Get, call.response.Scan = err, nil, nil
+		// So may a commit or a resolution whose wait for the standby has failed.
+		call.response.Commit, call.response.Resolve = nil, nil
 		t.stats.ErrorCounts[err.Code].Add(1)
 		if call.caller != nil && err.Code == pb.Error_THROTTLED {
 			call.caller.ThrottledCount.Add(1)

@@ -18,7 +18,10 @@ type outcomeHandler interface {
 func (g *Gateway) deliverOutcomes() {
 	g.coordinator.finished.drain(func(t *transaction) {
 		t.refundAbortRecords()
-		t.waiters.drain(func(call *Call) { call.operation.(outcomeHandler).handleOutcome(g.services, call, t.outcome) })
+		t.waiters.drain(func(call *Call) {
+			g.recordOutcome(call, t)
+			call.operation.(outcomeHandler).handleOutcome(g.services, call, t.outcome)
+		})
 	})
 }
 
@@ -206,6 +209,8 @@ type resolveOperation struct {
 	commitTimestamp kv.Timestamp
 	// origin is the client's call: the Resolve itself, or a repeatable commit that has failed.
 	origin *Call
+	// request is nil unless origin is the Resolve.
+	request *pb.CommitRequest
 }
 
 func (resolve *resolveOperation) start(s *services, call *Call) {

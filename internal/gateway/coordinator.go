@@ -146,6 +146,7 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 	if p == nil || c.mayBeVoteOfSecondMajority(from, vote) {
 		return nil
 	}
+	t.recordDurablePrefixes(vote)
 	t.hasUncheckedVote = t.hasUncheckedVote || vote.IsUnchecked
 	switch vote.State {
 	case wire.TxnState_TXN_STATE_COMMITTED:

@@ -32,6 +32,7 @@ func (g *Gateway) resubmitBypassedRead(requestID uint64) {
 	if r := g.Bypass.removeRead(requestID); r != nil {
 		g.countBypassedReads()
 		request := newDirectGet(r.id, r.read.Keys, &pb.ReadPoint{Timeline: r.requestedTimeline}, r.read.ReadPendingWrites)
+		request.Get.DefersStandbyWait = r.defersStandbyWait
 		g.Submit(g.NewCall(request, r.sink, CallOptions{ArrivalTime: r.arrivalTime, Caller: r.caller}))
 	}
 }

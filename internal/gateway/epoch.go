@@ -90,6 +90,8 @@ type epochFetcher struct {
 
 	// newest is the highest epoch seen in the site's timeline.
 	newest kv.Epoch
+	// waived is the highest that the sequencer has issued while durable commits needed no standby (D1).
+	waived kv.Epoch
 	// handoverAgeMs is that of the last served fetch.
 	handoverAgeMs *uint64
 	// used covers newest and the local shard leaders' timestamps.
@@ -204,7 +206,7 @@ func (f *epochFetcher) reset() {
 	for _, request := range requests {
 		f.addWorkerRequest(request)
 	}
-	f.unansweredTickCount, f.newest, f.history, f.expired = 0, 0, nil, 0
+	f.unansweredTickCount, f.newest, f.waived, f.history, f.expired = 0, 0, 0, nil, 0
 }
 
 func (f *epochFetcher) recordEpoch(epoch kv.Epoch, now time.Duration) {
@@ -332,6 +334,9 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 	}
 	f.served = number
 	f.isSequencerFenced = leader.IsFenced
+	if leader.WaivesStandbyWait {
+		f.waived = max(f.waived, kv.Epoch(leader.Epoch))
+	}
 	f.handoverAgeMs = leader.HandoverAgeMs
 	f.used.RecordEpoch(leader.Timeline, kv.Epoch(leader.Epoch))
 	f.recordEpoch(kv.Epoch(leader.Epoch), f.env.Now())

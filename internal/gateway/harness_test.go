@@ -91,6 +91,7 @@ func (h *harness) answerEpochFetch() {
 	h.deliver(1, &wire.EpochResponse{
 		Sequence: sequence, ReplicaId: 1, Term: 1, Epoch: uint64(h.epoch), Voters: []uint64{1, 2, 3}, Timeline: h.site.Mode.Timeline,
 		RequiresReadLease: h.site.RequiresReadLease(), HasShortLease: h.site.HasShortLease(), IsFenced: h.isSequencerFenced,
+		WaivesStandbyWait: h.site.WaivesStandbyWait(),
 	})
 	if !h.isStandbySilent {
 		h.gateway.lease.setProgress(&wire.SiteProgress{LeaseEpoch: uint64(h.epoch)})

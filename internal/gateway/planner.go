@@ -58,7 +58,7 @@ func planResolution(call, origin *Call, key transactionKey, shards planning.Shar
 	operation := &resolveOperation{origin: origin}
 	operation.transaction.transactionKey = key
 	operation.transaction.setParticipants(shards)
-	call.operation, call.priority = operation, recoveryWork
+	call.operation, call.priority, call.standby.isRequired = operation, recoveryWork, origin.standby.isRequired
 	call.readPoint = &pb.ReadPoint{Timeline: timeline}
 	return nil
 }

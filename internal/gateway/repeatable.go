@@ -77,7 +77,7 @@ func (r *repeatableCommit) sendResponse(response *pb.Response) {
 func convertResolution(resolution *pb.Response, failure *pb.Error) *pb.Response {
 	switch err := resolution.Error; {
 	case resolution.Resolve.GetCommitted():
-		return &pb.Response{Commit: &pb.CommitResponse{CommitTimestamp: resolution.Resolve.CommitTimestamp}}
+		return &pb.Response{Commit: &pb.CommitResponse{CommitTimestamp: resolution.Resolve.CommitTimestamp, Durability: resolution.Resolve.Durability}}
 	case err == nil:
 		return &pb.Response{Error: markAborted(failure)}
 	case err.Aborted || err.Code == pb.Error_OUTCOME_UNKNOWN:

@@ -115,6 +115,7 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 		return
 	}
 	g.requests.cancelRequest(request)
+	request.call.standby.timestamp = max(request.call.standby.timestamp, kv.Timestamp(result.UnconfirmedTimestamp))
 	if isGet && len(result.FailedKey) > 0 {
 		get.handleLockRefusal(g.services, request, result.Failure, result.FailedKey)
 		return

@@ -3,6 +3,7 @@ package gateway
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/catalog"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
@@ -29,6 +30,10 @@ type services struct {
 	boundReadShards planning.ShardSet
 	// lagWaiters has the commits that wait for the lag to fall, and the snapshots that wait for the standby.
 	lagWaiters list[Call]
+	// standbyWaiters has the calls whose response waits for the standby (D1).
+	standbyWaiters list[Call]
+	// catalog caches the result of GetCatalog.
+	catalog *catalog.Catalog
 	// proofWaiters has the calls with a finalError.
 	proofWaiters timeoutQueue[Call]
 	sequences    sequenceGenerator
@@ -48,6 +53,7 @@ func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
 	s.sequences = sequenceGenerator{env: env, node: config.NodeID}
 	s.abortRecords = abortRecordLimiter{view: &s.siteView, routes: s.router.routes, workerMemoryBytes: config.WorkerMemoryBytes}
 	s.calls = newCallTable(env, config, &s.stats, &s.requests)
+	s.calls.waitForStandby = s.waitForStandby
 	s.timestamps = timestampSource{view: &s.siteView, epochs: s.epochs, bypass: bypass, calls: s.calls, resume: s.resumeCall, cut: cutClock{env: env, lagLimit: config.LagLimit}}
 	return s
 }

@@ -63,6 +63,7 @@ func (g *Gateway) applyProgress() {
 	g.resumeLeaseWaiters()
 	if g.getRole().IsPrimary() {
 		g.resumeLagWaiters()
+		g.resumeStandbyWaiters()
 		return
 	}
 	g.publishedEpoch.Store(uint64(kv.Timestamp(g.progress.GetVisibleCut()).Epoch()))
@@ -138,6 +139,9 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	g.timestamps.resumeEpochWaiters(sample.epoch)
 	g.resumeFetchWaiters(sample.time)
 	g.resumeProofWaiters()
+	if g.epochs.waived == sample.epoch {
+		g.resumeStandbyWaiters()
+	}
 	if wasExemptionOver || wasFetchExpired || isFirstMeasurement {
 		g.resumeLagWaiters()
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/catalog"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/planning"
@@ -61,6 +62,8 @@ type transaction struct {
 	refusalTimestamp kv.Timestamp
 	// hasUncheckedVote is passed on with the decision (H8).
 	hasUncheckedVote bool
+	// durablePrefixes has those of the votes (D1).
+	durablePrefixes []catalog.PrefixSet
 	// charge is nil unless this is a resolution that a client has caused.
 	charge *abortRecordCharge
 }

@@ -17,7 +17,7 @@ import (
 // That call stays in flight, and counts as load, until the outcome.
 func (g *Gateway) maybeReportVotes(t *transaction) {
 	call := t.voteCall
-	if call == nil || call.isFinished {
+	if call == nil || call.isFinished || g.isDurable(call, t) {
 		return
 	}
 	var highestVote kv.Timestamp

@@ -32,7 +32,7 @@ const (
 )
 
 // unauditedMethods change nothing, and are polled or paged. Every other method of Admin is recorded.
-var unauditedMethods = []string{"GetStatus", "ListSnapshots", "ListLostTransactions", "FindLostTransactions", "SummarizeLostTransactions", "ListAuditRecords", "RecordCommand"}
+var unauditedMethods = []string{"GetStatus", "ListSnapshots", "ListPolicies", "ListLostTransactions", "FindLostTransactions", "SummarizeLostTransactions", "ListAuditRecords", "RecordCommand"}
 
 // auditor records administrative commands in the audit log and in the node's log.
 type auditor struct {
@@ -125,6 +125,10 @@ func describeRequest(request proto.Message) string {
 	if restore, hasValues := request.(*pb.RestoreLostTransactionsRequest); hasValues {
 		return fmt.Sprintf(`{"row_count":%d}`, len(restore.Rows))
 	}
+	if prefix, rest, hasPrefix := splitPolicyPrefix(request); hasPrefix {
+		// JSON has bytes in base64. The prefix comes last, because a long record is truncated.
+		return fmt.Sprintf("%s for the prefix %q", describeRequest(rest), prefix)
+	}
 	return protojson.MarshalOptions{UseProtoNames: true}.Format(request)
 }
 
@@ -176,10 +180,7 @@ func isOutcomeUnknown(err error) bool {
 	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return true
 	}
-	return slices.ContainsFunc(status.Convert(convertInterruption(err, pb.Error_OUTCOME_UNKNOWN)).Details(), func(detail any) bool {
-		failure, _ := detail.(*pb.Error)
-		return failure.GetCode() == pb.Error_OUTCOME_UNKNOWN
-	})
+	return findErrorCode(convertInterruption(err, pb.Error_OUTCOME_UNKNOWN)) == pb.Error_OUTCOME_UNKNOWN
 }
 
 // writeRecord cannot fail a command, because a full disk must not prevent a failover. The log reports any gap.

@@ -27,10 +27,12 @@ const (
 	versionHeader = "Plimsoll-Version"
 	// ageHeader holds the age of a standby's state in milliseconds.
 	ageHeader = "Plimsoll-Age-Ms"
+	// durabilityHeader holds "standby" or "primary", if the request or a policy has asked for the former.
+	durabilityHeader = "Plimsoll-Durability"
 	// maxConditionalAttempts bounds the attempts of a write whose preconditions need a read.
 	maxConditionalAttempts = 10
 	// keyQueryMessage explains the refusal of a key that an unescaped "?" has cut short.
-	keyQueryMessage = `the only query is standby=true with an optional max_age such as 30s, for GET; write "?" in a key as %3F`
+	keyQueryMessage = `the only queries are standby=true with an optional max_age such as 30s, for GET, and durability=standby, for PUT and DELETE; write "?" in a key as %3F`
 )
 
 func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request) {
@@ -103,7 +105,10 @@ func (f *frontend) serveKeyDelete(writer http.ResponseWriter, request *http.Requ
 }
 
 func (f *frontend) commitMutation(writer http.ResponseWriter, request *http.Request, kind pb.Mutation_Kind, value []byte) {
-	if !checkQueryIsEmpty(writer, request, keyQueryMessage) {
+	var durability pb.Durability
+	if request.URL.RawQuery == "durability=standby" {
+		durability = pb.Durability_DURABILITY_STANDBY
+	} else if !checkQueryIsEmpty(writer, request, keyQueryMessage) {
 		return
 	}
 	required, err := parsePreconditions(request.Header)
@@ -112,51 +117,63 @@ func (f *frontend) commitMutation(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	mutation := &pb.Mutation{Kind: kind, Key: []byte(request.PathValue("key")), Value: value}
-	switch version, err := f.commitConditionally(request.Context(), mutation, required); {
+	switch result, err := f.commitConditionally(request.Context(), mutation, required, durability); {
 	case err != nil:
 		writeHTTPError(writer, convertInterruption(err, pb.Error_OUTCOME_UNKNOWN))
-	case version == 0:
+	case result == nil:
 		writePreconditionFailure(writer, mutation.Key)
 	default:
 		if kind == pb.Mutation_PUT {
-			writer.Header().Set("ETag", formatEntityTag(version))
+			writer.Header().Set("ETag", formatEntityTag(result.CommitTimestamp))
 		}
-		writer.Header().Set(versionHeader, strconv.FormatUint(version, 10))
+		if result.Durability != pb.Durability_DURABILITY_UNSPECIFIED {
+			writer.Header().Set(durabilityHeader, strings.ToLower(strings.TrimPrefix(result.Durability.String(), "DURABILITY_")))
+		}
+		writer.Header().Set(versionHeader, strconv.FormatUint(result.CommitTimestamp, 10))
 		writer.WriteHeader(http.StatusNoContent)
 	}
 }
 
-// commitConditionally returns the commit timestamp, or zero if required does not hold.
-func (f *frontend) commitConditionally(ctx context.Context, mutation *pb.Mutation, required preconditions) (uint64, error) {
+// commitConditionally returns nil if required does not hold.
+func (f *frontend) commitConditionally(ctx context.Context, mutation *pb.Mutation, required preconditions, durability pb.Durability) (*pb.CommitResponse, error) {
+	newCommit := func(conditions ...*pb.Condition) *pb.CommitRequest {
+		return &pb.CommitRequest{Conditions: conditions, Mutations: []*pb.Mutation{mutation}, Durability: durability}
+	}
 	if conditions, isEquivalent := required.convertToConditions(mutation.Key); isEquivalent {
-		return f.tryCommit(ctx, mutation, conditions...)
+		return f.tryCommit(ctx, newCommit(conditions...))
 	}
 	// A failed precondition would otherwise hide that the caller may not write the key.
-	if failure := getCaller(ctx).authorizeRequest(&pb.Request{Commit: &pb.CommitRequest{Mutations: []*pb.Mutation{mutation}}}); failure != nil {
-		return 0, convertError(failure)
+	if failure := getCaller(ctx).authorizeRequest(&pb.Request{Commit: newCommit()}); failure != nil {
+		return nil, convertError(failure)
 	}
 	for range maxConditionalAttempts {
 		response, err := f.callGateway(ctx, &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{mutation.Key}}}, false)
-		if err != nil || required.findFailedHeader(response.Get.Values[0].Version) != "" {
-			return 0, err
+		if err != nil {
+			return nil, err
 		}
-		unchanged := &pb.Condition{Kind: pb.Condition_VERSION_EQUALS, Key: mutation.Key, Version: response.Get.Values[0].Version}
-		if version, err := f.tryCommit(ctx, mutation, unchanged); version != 0 || err != nil {
-			return version, err
+		version := response.Get.Values[0].Version
+		if required.findFailedHeader(version) != "" {
+			if durability != pb.Durability_DURABILITY_UNSPECIFIED {
+				// The failure may show the write of an earlier request, whose outcome the caller does not know.
+				_, err = f.tryCommit(ctx, &pb.CommitRequest{ReadPoint: &pb.ReadPoint{Timeline: response.Get.ReadPoint.Timeline}, Durability: durability})
+			}
+			return nil, err
+		}
+		unchanged := &pb.Condition{Kind: pb.Condition_VERSION_EQUALS, Key: mutation.Key, Version: version}
+		if result, err := f.tryCommit(ctx, newCommit(unchanged)); result != nil || err != nil {
+			return result, err
 		}
 	}
-	return 0, convertError(&pb.Error{Code: pb.Error_CONFLICT, Key: mutation.Key, Message: "the key kept changing while its version was compared"})
+	return nil, convertError(&pb.Error{Code: pb.Error_CONFLICT, Key: mutation.Key, Message: "the key kept changing while its version was compared"})
 }
 
-// tryCommit returns the commit timestamp, or zero if a condition has failed.
-func (f *frontend) tryCommit(ctx context.Context, mutation *pb.Mutation, conditions ...*pb.Condition) (uint64, error) {
-	response, err := f.callGateway(ctx, &pb.Request{Commit: &pb.CommitRequest{Conditions: conditions, Mutations: []*pb.Mutation{mutation}}}, false)
-	for _, detail := range status.Convert(err).Details() {
-		if failure, isFailure := detail.(*pb.Error); isFailure && failure.Code == pb.Error_CONDITION_FAILED {
-			return 0, nil
-		}
+// tryCommit returns nil if a condition has failed.
+func (f *frontend) tryCommit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	response, err := f.callGateway(ctx, &pb.Request{Commit: request}, false)
+	if findErrorCode(err) == pb.Error_CONDITION_FAILED {
+		return nil, nil
 	}
-	return response.GetCommit().GetCommitTimestamp(), err
+	return response.GetCommit(), err
 }
 
 // checkQueryIsEmpty refuses a request with message if it has a query, which would otherwise be ignored.

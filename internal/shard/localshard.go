@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/catalog"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
@@ -20,6 +21,9 @@ type localShard struct {
 	raft  *multiraft.Replica
 	store *storage.Store
 	state *shardstate.State
+
+	// catalog is the applied catalog row while the replica leads a primary and serves requests.
+	catalog *catalog.Catalog
 
 	jobs      jobTracker
 	flushTask flushTask

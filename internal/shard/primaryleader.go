@@ -38,6 +38,7 @@ type primaryLeader struct {
 	awaitingEpoch                     []*transaction
 	closing                           closingState
 
+	catalogLoad  catalogLoad
 	transactions transactionTable
 	// unproposed has the transactions whose yes vote is in entry.
 	unproposed []*transaction
@@ -87,6 +88,7 @@ func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *
 
 // start takes over the undecided prepares and begins to resolve them.
 func (l *primaryLeader) start() {
+	l.loadCatalog(nil)
 	l.maybeBeginIncarnation()
 	for prepare := range l.state.ListPrepares() {
 		l.transactions.recoverPrepare(prepare)
@@ -101,6 +103,9 @@ func (l *primaryLeader) start() {
 }
 
 func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
+	if l.deferUntilCatalog(from, message) {
+		return
+	}
 	switch request := message.(type) {
 	case *wire.Prepare:
 		l.receiveOrDelayPrepare(from, request)

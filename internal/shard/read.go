@@ -231,6 +231,9 @@ func (rd *read) fail(failure wire.Failure) {
 }
 
 func (rd *read) finish() {
+	if rd.leader != nil {
+		rd.markUnconfirmedRows()
+	}
 	switch l := rd.leader; {
 	case l == nil:
 		rd.send()

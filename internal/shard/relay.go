@@ -69,7 +69,7 @@ func (l *primaryLeader) advanceRelayedReads() {
 
 func (rd *read) sendToVoters(entryIndex uint64) {
 	result, raft := rd.result, rd.server.raft
-	if rd.byteCount > maxRelayedBytes || len(result.Values) < len(rd.request.Keys) || len(result.Values) > maxPipelinedKeyCount {
+	if rd.byteCount > maxRelayedBytes || result.UnconfirmedTimestamp != 0 || len(result.Values) < len(rd.request.Keys) || len(result.Values) > maxPipelinedKeyCount {
 		return
 	}
 	point := &plimsollv1.ReadPoint{

@@ -61,6 +61,9 @@ func (p *reporter) announceLeaders(replicas []*replica, nodes []kv.NodeID) {
 	for _, r := range replicas {
 		if r.leader != nil && !r.isSuperseded() {
 			leaders.Shards, leaders.Terms = append(leaders.Shards, uint32(r.shard)), append(leaders.Terms, r.raft.Term())
+			if r.shard == 0 && r.primary != nil {
+				leaders.Catalog = r.catalog.GetValue()
+			}
 		}
 	}
 	if len(leaders.Shards) == 0 {

@@ -59,6 +59,8 @@ type transaction struct {
 	awaitedLock []byte
 	// isRecyclable means that the transaction has voted yes without a wait, so no callback or timeout refers to it.
 	isRecyclable bool
+	// isDurable means that the leader has evaluated the request, which has a key of a durable prefix (D1).
+	isDurable bool
 	// epochSequence, unless zero, numbers the epoch request that a failed Add waits for.
 	epochSequence uint64
 	// stageStart is when the yes vote was cast, and later when it was proposed.

@@ -49,6 +49,7 @@ func (table *transactionTable) ObserveStatus(id kv.TxnID, status shardstate.Stat
 	if t.phase == phaseVoting || len(t.inquirers) > 0 {
 		vote := table.newVote(id, t.fingerprint, status)
 		vote.Failure, vote.Key, vote.IsUrgent = t.failure, t.failedKey, t.request.GetLockOwner() != 0
+		vote.DurablePrefixes = table.listDurablePrefixes(t)
 		if vote.State == wire.TxnState_TXN_STATE_ABORTED {
 			vote.KeyOccurrence, vote.Timestamp = t.failedKeyOccurrence, uint64(t.failureTimestamp)
 		}
@@ -74,7 +75,7 @@ func (table *transactionTable) ObserveStatus(id kv.TxnID, status shardstate.Stat
 func (table *transactionTable) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status shardstate.Status) *wire.Vote {
 	vote := &wire.Vote{
 		Shard: uint32(table.shard), IdHigh: id.High, IdLow: id.Low, Fingerprint: uint64(fingerprint), Timeline: table.state.Mode().Timeline,
-		IsUnchecked: table.mayBeRolledBack(),
+		IsUnchecked: table.mayBeRolledBack(), DurablePrefixes: table.catalog.GetDurablePrefixes(),
 	}
 	if status.BelongsToOtherRequest(fingerprint) {
 		vote.State, vote.Failure = wire.TxnState_TXN_STATE_ABORTED, wire.Failure_FAILURE_ID_IN_USE
@@ -91,6 +92,10 @@ func (table *transactionTable) finish(t *transaction) {
 	table.inDoubt.remove(t)
 	if t.vote == 0 {
 		return
+	}
+	if t.changesCatalog() {
+		// A row that is not in memory has not changed.
+		table.readCatalog(nil)
 	}
 	table.locks.Release(t.grant)
 	t.grant = nil

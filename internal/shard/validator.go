@@ -30,7 +30,7 @@ func (v *validator) validateReads(t *transaction) (failure wire.Failure, key []b
 			return wire.Failure_FAILURE_CONFLICT, key
 		}
 	}
-	if key, found := store.FindChangedKey(t.claim.ReadRanges, start); found {
+	if key, found := store.FindChangedKey(t.claim.ReadRanges, start); found && !t.changesCatalog() {
 		return wire.Failure_FAILURE_CONFLICT, key
 	}
 	return wire.Failure_FAILURE_NONE, nil

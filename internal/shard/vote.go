@@ -47,7 +47,7 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	}
 	t := l.transactions.recycled.Take()
 	*t = transaction{id: id, fingerprint: fingerprint, request: request, coordinator: from, claim: newClaim(request)}
-	if l.isRecordingDeletions() {
+	if l.isRecordingDeletions() && !t.changesCatalog() {
 		t.claim.Mutations = l.addTombstones(request, t.claim.ReadKeys)
 	}
 	l.transactions.byID.Put(id, t)
@@ -144,6 +144,7 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 	if l.waitForAdvisoryLocks(t) || l.waitForDirectReads(t) {
 		return
 	}
+	t.isDurable = l.isDurable(t.request)
 	// T3. Failed conditions wait for the epoch too: they are reads at the vote.
 	vote, ok := max(l.maxTimestamp, kv.Timestamp(t.request.StartTimestamp)).Next()
 	// After a pause, a close record must precede the vote, because it dates the commit.

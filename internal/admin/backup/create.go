@@ -126,6 +126,9 @@ func (s *Snapshot) write(ctx context.Context, source Source, progress *bulk.Prog
 	}
 	s.FormatVersion, s.DeploymentID, s.ShardCount = formatVersion, source.DB.DeploymentID(), source.DB.ShardCount()
 	s.Timeline, s.Timestamp = source.ReadPoint().Timeline, source.ReadPoint().Timestamp
+	if err := s.copyCatalog(ctx, source); err != nil {
+		return err
+	}
 	if s.Files, err = s.copyShards(ctx, source, Part{}, progress); err != nil {
 		return err
 	}

@@ -67,6 +67,8 @@ type manifest struct {
 	ReconciliationFiles []dataFile `json:"reconciliation_files,omitempty"`
 	// ReconciliationLog exists only in format version 2.
 	ReconciliationLog *dataFile `json:"reconciliation_log,omitempty"`
+	// Catalog is the value of the catalog row, from catalogFormatVersion.
+	Catalog []byte `json:"catalog,omitempty"`
 	// SHA256 covers the compact encoding of the other fields, since format version 3.
 	SHA256 string `json:"sha256,omitempty"`
 }

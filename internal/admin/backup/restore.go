@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type RestoreOptions struct {
 	Part Part
 	// WriteReconciliationLog is called only if the reconciliation log has entries.
 	WriteReconciliationLog ReconciliationWriter
+	// WriteDeclarations is called only if the backup has a catalog.
+	WriteDeclarations DeclarationWriter
 }
 
 // Restore loads a backup into target, which may have any shard count. The deployment must be
@@ -92,15 +95,29 @@ func (s *State) runRestore(ctx context.Context, restore *job.Job, config client.
 		return loader.run(ctx)
 	}
 	// The reconciliation log comes first, because it needs a higher role.
-	var verify func() error
+	verify := func() error { return nil }
 	if err := s.readReconciliationLog(ctx, func(ctx context.Context, rows []*pb.Row) error {
 		verify = func() error { return s.checkReconciliationLog(ctx, restore.DB()) }
 		return options.WriteReconciliationLog(ctx, &pb.RestoreLostTransactionsRequest{Rows: rows, Condition: restore.GetCondition()})
 	}); err != nil {
 		return fmt.Errorf("load the reconciliation log: %w", err)
 	}
+	declarations, err := s.readDeclarations(ctx)
+	if err == nil && declarations != nil {
+		err = options.WriteDeclarations(ctx, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("prepare to declare the backup's policies: %w", err)
+	}
 	if err := loader.run(ctx); err != nil {
 		return err
 	}
-	return restore.Finish(ctx, verify)
+	if declarations == nil {
+		return restore.Finish(ctx, verify)
+	}
+	// The declarations come last, so that none applies to the replay.
+	if err := options.WriteDeclarations(ctx, declarations); err != nil {
+		return fmt.Errorf("declare the backup's policies: %w", err)
+	}
+	return restore.Finish(ctx, func() error { return cmp.Or(verify(), checkDeclarations(ctx, restore.DB(), declarations)) })
 }

@@ -70,6 +70,8 @@ func (d *RequestDecoder) decodeGet(get *pb.GetRequest, encoded []byte) (err erro
 			get.ReadPendingWrites = value != 0
 		case 10<<3 | varintType:
 			get.Direct = value != 0
+		case 15<<3 | varintType:
+			get.DefersStandbyWait = value != 0
 		default:
 			err = get.UnmarshalVTUnsafe(encoded[offset:end])
 		}

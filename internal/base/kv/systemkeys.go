@@ -55,7 +55,7 @@ var systemRanges = [...]systemRange{
 	{ReconciliationKeyPrefix, nil, InSystemFeed | InBackupLog | InLostRows},
 	{JobKeyPrefix, nil, ClientWritable | InSystemFeed | RecordsProgress},
 	{RecordingEndKey, nil, InSystemFeed},
-	{CatalogKeyPrefix, findNumberedPlacement, InSystemFeed},
+	{CatalogKeyPrefix, findNumberedPlacement, InSystemFeed | InBackupLog},
 	{ClockKeyPrefix, nil, 0},
 	{CursorKeyPrefix, findNumberedPlacement, RecordsProgress},
 }

@@ -24,7 +24,7 @@ func TestSystemKeysHaveTheirShardsAndTraits(t *testing.T) {
 		{string(kv.AppendTombstoneKey(nil, []byte("a"))), shardOfA, kv.InSystemFeed},
 		{number(number("\xff\xffdeleted/ranges/", 7), 9), 7, kv.InSystemFeed},
 		{number("\xff\xffdeleted/ranges/\x05", 9), 0x305, kv.InSystemFeed},
-		{number(kv.CatalogKeyPrefix, 7), 7, kv.InSystemFeed},
+		{number(kv.CatalogKeyPrefix, 7), 7, kv.InSystemFeed | kv.InBackupLog},
 		{string(kv.NewCursorKey(7, []byte("{a}"))), 7, kv.RecordsProgress},
 		{kv.ClockKeyPrefix + "{a}", kv.ShardOfKey([]byte("{}"), shardCount), 0},
 		{kv.SystemKeyPrefix + "unlisted/{a}", shardOfA, 0},

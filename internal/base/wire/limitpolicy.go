@@ -46,6 +46,11 @@ func (state *SiteState) IsLimitEnforced() bool {
 	return state.GetLimitState().GetPolicy() == LimitEnforced
 }
 
+// WaivesStandbyWait reports whether durable commits are acknowledged without the standby (D1). state may be nil.
+func (state *SiteState) WaivesStandbyWait() bool {
+	return !state.IsLimitEnforced() && state.GetLimitReturn() == nil
+}
+
 // HasOtherSite reports whether a second site is attached, in either role. state may be nil.
 func (state *SiteState) HasOtherSite() bool {
 	return slices.ContainsFunc(state.GetMembers(), func(member *Member) bool { return member.Site != state.Site })

@@ -516,9 +516,11 @@ type ReadResult struct {
 	// The result of Read.check. Only failure, key and key_occurrence are set, and none if everything holds.
 	Check *Vote `protobuf:"bytes,210,opt,name=check,proto3" json:"check,omitempty"`
 	// With Read.keys_only: the size of rows with their values.
-	ScannedBytes  uint64 `protobuf:"varint,12,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScannedBytes uint64 `protobuf:"varint,12,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
+	// If not zero, the result depends on writes to a durable prefix up to this timestamp, which the standby may lack (D1).
+	UnconfirmedTimestamp uint64 `protobuf:"varint,400,opt,name=unconfirmed_timestamp,json=unconfirmedTimestamp,proto3" json:"unconfirmed_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
@@ -680,6 +682,13 @@ func (x *ReadResult) GetCheck() *Vote {
 func (x *ReadResult) GetScannedBytes() uint64 {
 	if x != nil {
 		return x.ScannedBytes
+	}
+	return 0
+}
+
+func (x *ReadResult) GetUnconfirmedTimestamp() uint64 {
+	if x != nil {
+		return x.UnconfirmedTimestamp
 	}
 	return 0
 }
@@ -1526,9 +1535,11 @@ type Vote struct {
 	// With a failed condition, the number of conditions on key that precede it. With a failed Add, that of mutations.
 	KeyOccurrence uint32 `protobuf:"varint,50,opt,name=key_occurrence,json=keyOccurrence,proto3" json:"key_occurrence,omitempty"`
 	// The shard may have been rolled back, and its standby has not shown otherwise yet (H8). Earlier releases do not send it.
-	IsUnchecked   bool `protobuf:"varint,60,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUnchecked bool `protobuf:"varint,60,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	// The catalog's prefixes with DURABILITY_STANDBY, unless the leader knows that its part of the transaction has no key there (D1).
+	DurablePrefixes [][]byte `protobuf:"bytes,400,rep,name=durable_prefixes,json=durablePrefixes,proto3" json:"durable_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
@@ -1643,6 +1654,13 @@ func (x *Vote) GetIsUnchecked() bool {
 		return x.IsUnchecked
 	}
 	return false
+}
+
+func (x *Vote) GetDurablePrefixes() [][]byte {
+	if x != nil {
+		return x.DurablePrefixes
+	}
+	return nil
 }
 
 // Decide delivers a decision. It has no reply: a participant that misses it
@@ -1862,8 +1880,10 @@ type Leaders struct {
 	MaxWriteBytes uint32 `protobuf:"varint,6,opt,name=max_write_bytes,json=maxWriteBytes,proto3" json:"max_write_bytes,omitempty"`
 	// The outcomes of recent transactions nearly fill their budget. From deployment version 5, gateways then limit each caller's commits.
 	IsOutcomeMemoryLow bool `protobuf:"varint,560,opt,name=is_outcome_memory_low,json=isOutcomeMemoryLow,proto3" json:"is_outcome_memory_low,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If shards has shard 0: the value of its catalog row.
+	Catalog       []byte `protobuf:"bytes,400,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leaders) Reset() {
@@ -1943,6 +1963,13 @@ func (x *Leaders) GetIsOutcomeMemoryLow() bool {
 		return x.IsOutcomeMemoryLow
 	}
 	return false
+}
+
+func (x *Leaders) GetCatalog() []byte {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
 }
 
 // FreshEpochRequest asks the local gateway for an epoch from a fetch sent after
@@ -2156,7 +2183,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\vFetchResult\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\x85\x05\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\xbb\x05\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -2181,7 +2208,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\ahas_pin\x18( \x01(\bR\x06hasPin\x12#\n" +
 	"\rhas_pin_ended\x18\xb4\x01 \x01(\bR\vhasPinEnded\x12*\n" +
 	"\x05check\x18\xd2\x01 \x01(\v2\x13.plimsoll.wire.VoteR\x05check\x12#\n" +
-	"\rscanned_bytes\x18\f \x01(\x04R\fscannedBytes\"\xa1\x03\n" +
+	"\rscanned_bytes\x18\f \x01(\x04R\fscannedBytes\x124\n" +
+	"\x15unconfirmed_timestamp\x18\x90\x03 \x01(\x04R\x14unconfirmedTimestamp\"\xa1\x03\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2267,7 +2295,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
-	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\x88\x03\n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\xb4\x03\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2281,7 +2309,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\tis_urgent\x18\n" +
 	" \x01(\bR\bisUrgent\x12%\n" +
 	"\x0ekey_occurrence\x182 \x01(\rR\rkeyOccurrence\x12!\n" +
-	"\fis_unchecked\x18< \x01(\bR\visUncheckedJ\x04\b=\x10>\"\xab\x02\n" +
+	"\fis_unchecked\x18< \x01(\bR\visUnchecked\x12*\n" +
+	"\x10durable_prefixes\x18\x90\x03 \x03(\fR\x0fdurablePrefixesJ\x04\b=\x10>\"\xab\x02\n" +
 	"\x06Decide\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2298,7 +2327,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\fparticipants\x18\x03 \x01(\fR\fparticipants\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x129\n" +
 	"\x19age_with_live_coordinator\x18\x05 \x01(\x03R\x16ageWithLiveCoordinator\x12 \n" +
-	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\"\xc0\x02\n" +
+	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\"\xdb\x02\n" +
 	"\aLeaders\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12;\n" +
@@ -2306,7 +2335,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x12validation_failure\x18\x04 \x01(\x0e2\x16.plimsoll.wire.FailureR\x11validationFailure\x12'\n" +
 	"\x0faccepts_deletes\x18\x05 \x01(\bR\x0eacceptsDeletes\x12&\n" +
 	"\x0fmax_write_bytes\x18\x06 \x01(\rR\rmaxWriteBytes\x122\n" +
-	"\x15is_outcome_memory_low\x18\xb0\x04 \x01(\bR\x12isOutcomeMemoryLow\"\xa1\x01\n" +
+	"\x15is_outcome_memory_low\x18\xb0\x04 \x01(\bR\x12isOutcomeMemoryLow\x12\x19\n" +
+	"\acatalog\x18\x90\x03 \x01(\fR\acatalog\"\xa1\x01\n" +
 	"\x11FreshEpochRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +

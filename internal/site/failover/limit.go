@@ -27,7 +27,7 @@ func (t *transition) setLimit(limit wire.LimitState, reason string) {
 		state := t.edit()
 		state.LimitState, state.LimitLiftedReason, state.Maintenance = limit, reason, nil
 	}
-	if isFirstStandby {
+	if t.cancelLimitReturn(); isFirstStandby {
 		t.maybeCreateRecordAlone()
 	}
 }
@@ -50,9 +50,7 @@ func (t *transition) advanceLimit() {
 			t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, catchingUpReason)
 		}
 	case wire.LimitState_LIMIT_CATCHING_UP, wire.LimitState_LIMIT_FIRST_COPY:
-		if t.hasStandbyCaughtUp() {
-			t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
-		}
+		t.advanceLimitReturn()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -241,6 +242,8 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		// That majority can lift its limit through the witness, of which the summary says nothing.
 	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp:
 		return &pb.LossWindow{Bound: pb.LossWindow_EMPTY}
+	case fence != nil && t.state.Allows(version.V6) && t.state.Remote.GetLimitState().GetPolicy() == wire.LimitLifted:
+		// The loss may include durable commits that have not waited (D2).
 	case fence != nil:
 		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1

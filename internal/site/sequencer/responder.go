@@ -97,6 +97,7 @@ func (r *Responder) Answer(request *wire.EpochRequest) *wire.EpochResponse {
 	}
 	response.Epoch, response.Voters, response.Timeline = uint64(epoch), view.voters, state.Mode.Timeline
 	response.RequiresReadLease, response.HasShortLease = state.RequiresReadLease(), state.HasShortLease()
+	response.WaivesStandbyWait = state.WaivesStandbyWait()
 	response.HandoverAgeMs = view.handover.getAgeMs(state, now)
 	response.IsFenced = state.Mode.Role == wire.Role_ROLE_FENCED_PRIMARY
 	response.Continuation = wire.GetLastContinuation(state.Timelines).GetId()

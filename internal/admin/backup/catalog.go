@@ -1,0 +1,71 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/base/catalog"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// catalogFormatVersion is the first whose manifest can have a catalog. An earlier binary refuses it, and so drops no declaration.
+const catalogFormatVersion = 4
+
+// DeclarationWriter adds declarations, which the client cannot write, to those of the deployment. It is idempotent.
+// With nil, it only checks that it may.
+type DeclarationWriter func(ctx context.Context, declarations *wire.Catalog) error
+
+// copyCatalog adds the catalog row of source to the manifest.
+func (m *manifest) copyCatalog(ctx context.Context, source Source) error {
+	row, err := source.Get(ctx, kv.CatalogKey(0))
+	if err != nil {
+		return fmt.Errorf("back up the catalog: %w", err)
+	}
+	if m.Catalog = row.Data; row.Found {
+		m.FormatVersion = max(m.FormatVersion, catalogFormatVersion)
+	}
+	return nil
+}
+
+// readDeclarations returns the catalog of the state, or nil if that has never had a declaration.
+func (s *State) readDeclarations(ctx context.Context) (*wire.Catalog, error) {
+	key, value := kv.CatalogKey(0), s.Base.Catalog
+	err := s.log.Read(ctx, s.Span, recordfile.KeyRange{Start: key, End: kv.GetSuccessor(key)}, func(record recordfile.Record) {
+		value = bytes.Clone(record.Payload)
+	})
+	if err != nil || len(value) == 0 {
+		return nil, err
+	}
+	decoded, err := catalog.Decode(value)
+	return decoded.CloneStored(), err
+}
+
+// checkDeclarations looks up the catalog, because a DeclarationWriter moves no cursor.
+func checkDeclarations(ctx context.Context, db *client.Client, expected *wire.Catalog) error {
+	row, err := db.Get(ctx, kv.CatalogKey(0))
+	if err != nil {
+		return err
+	}
+	actual, err := catalog.Decode(row.Data)
+	if err != nil {
+		return err
+	}
+	for _, policy := range expected.Policies {
+		declared := catalog.FindPolicy(actual.CloneStored(), policy.Prefix)
+		if declared == nil {
+			return job.ErrProgressLost
+		}
+		merged := declared.CloneVT()
+		if proto.Merge(merged, policy); !proto.Equal(merged, declared) {
+			return job.ErrProgressLost
+		}
+	}
+	return nil
+}
