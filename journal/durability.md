@@ -51,3 +51,11 @@ Together: no promotion loses a commit that was reported as `standby`, and only o
 | A rolling upgrade | Below version 6, a policy and a durable commit are refused. A node of an earlier release ignores the field, so the clients check the response. | `TestDurabilityNeedsVersion6`, `TestCommitFailsIfNodeIgnoresDurability` |
 | Expiry, indexes, history | Their rows are in the same commit, or in ordinary later ones. A task's reads do not wait, and its commits do. | `TestInternalCallsWaitOnlyForCommits` |
 | Feeds and snapshots | They already wait for the standby, unless their caller opts out. | Unchanged |
+
+## Results
+
+| Check | Result |
+|---|---|
+| `TestInvoiceNumbersSurviveFailovers`: 16 workers, one node per site, two automatic failovers after 1.5 s of a cut link, and a switchover | Over 730 numbers, without a gap or a repeat |
+| The same run, with a standby 120 ms away, on a machine with a load of 300 | 100 numbers in 1.8 to 2.5 s. A wait under the counter's lock would take at least 12 s. |
+| The simulator, 56 seeds | 3,632 `standby` and 2,883 `primary` acknowledgments, and 10,744 reads of durable rows. 60 revealed commits were lost, all unconfirmed and within open-ended windows. |

@@ -70,6 +70,8 @@ def run_steps(target: Any, steps: list[Message]) -> list[list[Message]]:
             case "add":
                 bounds = {name: int(step.get(name, 0)) for name in ("minimum", "maximum") if step.get("bounded")}
                 target.add(key, int(step.get("amount", 0)), **bounds)
+            case "set_standby_durability":
+                target.set_durability(plimsoll.Durability.STANDBY)
             case "sleep":
                 time.sleep(step["duration_ms"] / 1000)
             case "fail":
@@ -83,7 +85,10 @@ def run_steps(target: Any, steps: list[Message]) -> list[list[Message]]:
 
 def encode_result(result: plimsoll.Result[Any]) -> Message:
     point = plimsoll.ReadPoint(result.commit_timestamp, result.timeline)
-    return {"reads": result.value, "transaction_id": result.transaction_id} | encode_point(point)
+    durability = "" if result.durability is plimsoll.Durability.DEFAULT else result.durability.name.lower()
+    return {"reads": result.value, "transaction_id": result.transaction_id, "durability": durability} | encode_point(
+        point
+    )
 
 
 def encode_point(point: plimsoll.ReadPoint) -> Message:

@@ -39,6 +39,7 @@ func (r *recorder) finishOperation(ctx context.Context, operation *history.Opera
 	operation.IsTimedOut = ctx.Err() != nil || time.Now().After(deadline)
 	operation.Outcome = classifyError(err)
 	operation.TransactionID = result.TransactionID.String()
+	operation.IsConfirmed = result.Durability == client.DurabilityStandby
 	if err == nil {
 		operation.Commit = history.Position{Timeline: history.TimelineID(result.Timeline), Timestamp: history.Timestamp(result.CommitTimestamp)}
 	} else {

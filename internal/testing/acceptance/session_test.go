@@ -105,7 +105,10 @@ func (s *session) update(ctx context.Context, name string, body func(*attempt, *
 }
 
 func (s *session) commit(ctx context.Context, name string, body func(*attempt, *client.OneShot)) *history.Operation {
-	operation := s.startOperation(name)
+	return s.commitOperation(ctx, s.startOperation(name), body)
+}
+
+func (s *session) commitOperation(ctx context.Context, operation *history.Operation, body func(*attempt, *client.OneShot)) *history.Operation {
 	var transaction client.OneShot
 	_ = s.runAttempt(operation, nil, &transaction, func(a *attempt) error { // The body cannot fail.
 		body(a, &transaction)

@@ -45,6 +45,7 @@ var sessionGroups = []sessionGroup{
 	{6, 0.01, []transaction{(*session).readOwnCommitOnStandby, (*session).readPinnedSnapshot}},
 	{6, 0.02, []transaction{(*session).rewriteRandomLockSet}},
 	{6, 0.03, []transaction{(*session).reuseTransactionID}},
+	{3, 0.005, []transaction{(*session).writeDurably}},
 }
 
 // startWorkload offers about rate operations per second until the returned function is called.
@@ -119,6 +120,17 @@ func (s *session) rewriteRegister(ctx context.Context) {
 			a.put(key)
 		}
 		return nil
+	})
+}
+
+// writeDurably asks for standby durability.
+func (s *session) writeDurably(ctx context.Context) {
+	operation := s.startOperation("write durably")
+	operation.IsDurable = true
+	s.commitOperation(ctx, operation, func(a *attempt, transaction *client.OneShot) {
+		transaction.SetDurability(client.DurabilityStandby)
+		a.put(s.chooseRegister())
+		a.put(s.chooseColdKey())
 	})
 }
 

@@ -99,6 +99,9 @@ func (g *goDriver) runRequest(ctx context.Context, call request, reply *response
 		return g.runSnapshotRequest(ctx, call, reply)
 	}
 	reply.position, reply.TransactionID = position{uint64(result.CommitTimestamp), uint64(result.Timeline)}, result.TransactionID[:]
+	if result.Durability != client.DurabilityDefault {
+		reply.Durability = result.Durability.String()
+	}
 	return err
 }
 
@@ -214,6 +217,7 @@ type writeBuffer interface {
 	DeleteRange(keyRange client.Range)
 	Add(key []byte, amount int64)
 	AddBounded(key []byte, amount, minimum, maximum int64)
+	SetDurability(durability client.Durability)
 }
 
 func applyMutation(writes writeBuffer, mutation step) {
@@ -224,6 +228,8 @@ func applyMutation(writes writeBuffer, mutation step) {
 		writes.Delete(mutation.Key)
 	case mutation.Op == "delete_range":
 		writes.DeleteRange(mutation.getRange())
+	case mutation.Op == standbyDurabilityStep.Op:
+		writes.SetDurability(client.DurabilityStandby)
 	case mutation.Bounded:
 		writes.AddBounded(mutation.Key, mutation.Amount, mutation.Minimum, mutation.Maximum)
 	default:

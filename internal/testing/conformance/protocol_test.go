@@ -79,6 +79,7 @@ type response struct {
 	ID            int64             `json:"id"`
 	Reads         [][]row           `json:"reads"`
 	TransactionID []byte            `json:"transaction_id"`
+	Durability    string            `json:"durability"`
 	Transactions  []feedTransaction `json:"transactions"`
 	Error         string            `json:"error"`
 	Message       string            `json:"message"`

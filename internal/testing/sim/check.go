@@ -18,6 +18,7 @@ func (s *simulation) checkHistory(final finalState) {
 	for _, t := range s.history.transactionOrder {
 		s.checkOutcome(t, final.timeline, live, exported)
 	}
+	s.checkRevealedCommits(final.timeline)
 	for _, t := range s.monitor.timelineOrder {
 		limit := kv.MaxTimestamp
 		if len(s.faults.destroyedShards) > 0 {

@@ -263,6 +263,7 @@ func (c *client) repeatCommit(request *pb.CommitRequest) bool {
 
 func (c *client) assignID(request *pb.CommitRequest, epoch kv.Epoch) {
 	request.TransactionId = c.sim.drawTransactionID(epoch).Append(nil)
+	request.Durability = c.sim.drawDurability()
 	addMarkers(request, len(c.sim.history.assignedIDs))
 	c.commits = append(c.commits, request)
 }

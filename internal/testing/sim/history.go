@@ -31,6 +31,8 @@ type history struct {
 	assignedIDs []kv.TxnID
 	// requestCounts has the number of transactions with each ID.
 	requestCounts map[kv.TxnID]int
+	// revealedCommits has the durable commits of which clients have learned.
+	revealedCommits []revealedCommit
 	// isClosed drops the commit requests that are still in flight.
 	isClosed bool
 }
@@ -194,6 +196,7 @@ func (c *call) getReadPoints() (requested, used *pb.ReadPoint) {
 
 func (s *simulation) recordRead(c *call) {
 	s.history.reads = append(s.history.reads, c)
+	s.checkDurableRead(c)
 	requested, used := c.getReadPoints()
 	t, timestamp := s.monitor.timelines[used.Timeline], kv.Timestamp(used.Timestamp)
 	switch progress := c.getProgress(t); {
@@ -253,6 +256,7 @@ func (s *simulation) recordAcknowledgment(c *call, commitTimestamp kv.Timestamp)
 		return
 	}
 	s.recordCommit(t, commitTimestamp, "a response")
+	s.checkDurableAcknowledgment(c, commitTimestamp)
 	s.checkLag(c.machine, t.timeline, commitTimestamp)
 	s.recordCompletion(t.timeline, commitTimestamp)
 	if !t.isAcknowledged {

@@ -45,6 +45,8 @@ type timeline struct {
 	sequencerTerm uint64
 	// cut and visibleCut are the highest that a standby has published.
 	cut, visibleCut kv.Timestamp
+	// waived is the highest durable commit that was revealed above the cut.
+	waived kv.Timestamp
 	// completed is the highest timestamp of a finished commit or fresh read.
 	completed kv.Timestamp
 	// isSuperseded is set once a call has finished on a timeline that a switchover started from this one.
@@ -191,6 +193,7 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	if monitor.timelines[state.Mode.Timeline] == nil {
 		s.addTimeline(state)
 	}
+	s.checkLimitReturn(state)
 	if state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
 		s.observeDivergence(m, state)
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	hasWitness bool
 	// hasRangeDeletes adds them to the workload, once the deployment version permits that.
 	hasRangeDeletes bool
+	// hasDurability declares a durable prefix, and lets some other commits ask for the standby too.
+	hasDurability bool
 	// hasLargePrimary selects 5 to 7 nodes, enough for leader shedding, and up to 12 shards.
 	hasLargePrimary bool
 	// shardCount, unless zero, replaces the drawn one.
@@ -143,6 +145,9 @@ func runScript(options Options, injectFaults func(*simulation, *process)) (resul
 }
 
 func (s *simulation) runPhases(p *process, injectFaults func(*simulation, *process)) {
+	if s.options.hasDurability {
+		s.declareDurablePrefix(p)
+	}
 	clients, consumers := s.startClients(), s.startFeedConsumers()
 	injectFaults(s, p)
 	s.healFaults()

@@ -83,6 +83,7 @@ func (c *client) readAndAppend(get *pb.GetRequest) {
 		get.LockOwner = s.random.Uint64()
 	}
 	get.Direct = c.sendsDuplicates && s.drawChance(0.6)
+	get.DefersStandbyWait = s.options.hasDurability && s.drawChance(0.7)
 	read := c.callPrimary(&pb.Request{Get: get}).GetGet()
 	if read == nil {
 		return

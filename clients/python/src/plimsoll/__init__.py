@@ -23,7 +23,7 @@ from ._feed import ChangeBatch, CommittedTransaction, Mutation
 from ._reader import ANY_AGE
 from ._snapshot import Snapshot
 from ._transaction import Transaction
-from ._types import Range, ReadPoint, Result, Row
+from ._types import Durability, Range, ReadPoint, Result, Row
 from ._writes import MAX_KEY_BYTES, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MAX_VALUE_BYTES, OneShot
 
 __all__ = [
@@ -40,6 +40,7 @@ __all__ = [
     "CommittedTransaction",
     "ConditionFailedError",
     "ConflictError",
+    "Durability",
     "HistoryDivergedError",
     "HistoryExpiredError",
     "InvalidArgumentError",

@@ -82,6 +82,9 @@ class Reader:
             self.point.max_age_ms = math.ceil(clamp_duration("max_age", max_age) * 1000)
         # A commit that a standby read must include.
         self.minimum = ReadPoint(0, 0)
+        # The reads of an update leave their wait for the standby to its end, where it holds no lock.
+        self.defers_standby_wait = False
+        self.has_unconfirmed_rows = False
         self._floor = floor
         self._checks_floor = False
 
@@ -99,7 +102,9 @@ class Reader:
             request, first_request = first_request or pb.GetRequest(), None
             chunk = take_key_chunk(keys, len(rows))
             request.keys.extend(chunk)
+            request.defers_standby_wait = self.defers_standby_wait
             response = self.send_request("Get", request, pb.GetResponse)
+            self.has_unconfirmed_rows |= response.has_unconfirmed_rows
             request.lock_priority = response.lock_priority
             # A response with large values covers only a prefix of chunk.
             for key, value in zip(chunk, response.values, strict=False):
@@ -113,8 +118,10 @@ class Reader:
         request = pb.ScanRequest(
             range=encode_range(key_range), limit=min(limit or _PAGE_ROW_COUNT, _PAGE_ROW_COUNT), reverse=reverse
         )
+        request.defers_standby_wait = self.defers_standby_wait
         while True:
             response = self.send_request("Scan", request, pb.ScanResponse)
+            self.has_unconfirmed_rows |= response.has_unconfirmed_rows
             if response.reverse != reverse:
                 raise InvalidArgumentError("the node's release has no reverse scans: finish the upgrade")
             yield from (Row(row.key, row.value, row.version) for row in response.rows)

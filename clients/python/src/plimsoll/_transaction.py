@@ -5,11 +5,12 @@ import itertools
 from collections.abc import Callable, Iterable, Iterator
 
 from ._commit import SentCommit, generate_transaction_id, send_commit
+from ._durability import confirm_timeline, decode_durability
 from ._errors import ClosedError, ConflictError, InvalidArgumentError, SnapshotExpiredError
 from ._locks import Locks, ValidatedRange
 from ._overlay import Overlay
 from ._reader import EPOCH_SHIFT, Reader, check_limit
-from ._types import Range, ReadPoint, Result, Row, encode_range
+from ._types import Durability, Range, ReadPoint, Result, Row, encode_range
 from ._writes import WriteBuffer, check_key, check_transaction_size
 
 # The most keys that a locking read reads again in order to move the snapshot.
@@ -26,6 +27,9 @@ class Transaction(WriteBuffer):
     def __init__(self, reader: Reader, locks: Locks | None) -> None:
         super().__init__()
         self._reader = reader
+        reader.defers_standby_wait = locks is not None
+        # What the reads have got, if the attempt commits nothing.
+        self._read_durability = Durability.DEFAULT
         # None in a read-only transaction.
         self._locks = locks
         self._overlay = Overlay()
@@ -114,6 +118,7 @@ class Transaction(WriteBuffer):
         if not previous.timestamp or not is_movable:
             return locks.acquire_and_read(self._reader, keys)
         reader = Reader(self._reader.pool, self._reader.retrier)
+        reader.defers_standby_wait = True
         rows = locks.acquire_and_read(reader, [*keys, *self._read_versions])
         for key, version in self._read_versions.items():
             # A version identifies a value only within a timeline.
@@ -128,6 +133,8 @@ class Transaction(WriteBuffer):
                 value = function(self)
             except Exception as error:
                 if not isinstance(self._first_error.error, ConflictError | SnapshotExpiredError):
+                    if not self._first_error.error:
+                        self._confirm_reads()
                     self._has_application_error = error is not self._first_error.error
                     raise
             self._first_error.raise_if_set()
@@ -142,9 +149,20 @@ class Transaction(WriteBuffer):
             # A transaction without reads has not taken them yet. They would not outlast a slow upload.
             if self._request.mutations and not is_upload_slow:
                 self._acquire_earlier_locks()
+            if not self._request.mutations and not self._request.conditions:
+                self._confirm_reads()
             return value
         finally:
             self._first_error.error = ClosedError("the Transaction was used after its function returned")
+
+    def _confirm_reads(self) -> None:
+        """End an attempt that sends no commit. Its caller may act on the reads, so they must be durable."""
+        reader = self._reader
+        is_required = reader.has_unconfirmed_rows or self._request.durability
+        if is_required and reader.point.timestamp and not reader.point.standby:
+            if self._locks:
+                self._locks.release(reader.pool)
+            self._read_durability = confirm_timeline(reader.pool, reader.point.timeline, reader.retrier)
 
     def _is_deferred_body(self, value: object) -> bool:
         """Whether value is a generator that refers to the transaction, or is all that the function has done."""
@@ -160,7 +178,7 @@ class Transaction(WriteBuffer):
     def _commit_writes[T](self, value: T, locks: Locks, attempt_count: int, sent: SentCommit) -> Result[T]:
         request, reader = self._request, self._reader
         if not request.mutations and not request.conditions:
-            return Result(value, timeline=reader.point.timeline, attempt_count=attempt_count)
+            return Result(value, 0, reader.point.timeline, b"", attempt_count, self._read_durability)
         ranges = self._observed_ranges.values()
         read_bytes = sum(map(len, self._read_versions)) + sum(len(part.start) + len(part.end) for part in ranges)
         check_transaction_size(len(self._read_versions) + len(ranges), self._byte_count + read_bytes)
@@ -178,7 +196,8 @@ class Transaction(WriteBuffer):
         response = send_commit(reader.pool, request, reader.retrier, sent)
         locks.release(reader.pool, released_keys=self._read_versions)
         transaction_id = request.transaction_id or response.transaction_id
-        return Result(value, response.commit_timestamp, request.read_point.timeline, transaction_id, attempt_count)
+        timeline, durability = request.read_point.timeline, decode_durability(request, response)
+        return Result(value, response.commit_timestamp, timeline, transaction_id, attempt_count, durability)
 
     def _find_recent_point(self, may_use_topology: bool) -> ReadPoint:
         """Return a point for the ID of a transaction without reads. The polled topology saves a round trip."""

@@ -1,5 +1,6 @@
 """The arguments and results of reads and commits."""
 
+import enum
 from dataclasses import dataclass
 
 from ._errors import InvalidArgumentError
@@ -48,6 +49,17 @@ class ReadPoint:
     age: float = 0.0
 
 
+class Durability(enum.Enum):
+    """Which failures a commit survives."""
+
+    # As the policies of the transaction's keys say. In a Result: nothing has asked for STANDBY.
+    DEFAULT = pb.DURABILITY_UNSPECIFIED
+    # Only in a Result: the lag limit is lifted, or there is no standby. No automatic failover can lose the commit.
+    PRIMARY = pb.DURABILITY_PRIMARY
+    # The standby has confirmed the commit and all that it has read, so no promotion can lose them.
+    STANDBY = pb.DURABILITY_STANDBY
+
+
 @dataclass(frozen=True, slots=True)
 class Result[T]:
     """A finished transaction. value is what its function returned. commit_timestamp is 0 if it wrote nothing."""
@@ -57,6 +69,7 @@ class Result[T]:
     timeline: int = 0
     transaction_id: bytes = b""
     attempt_count: int = 1
+    durability: Durability = Durability.DEFAULT
 
 
 def check_bytes(name: str, argument: object) -> None:

@@ -2,7 +2,7 @@
 
 from ._errors import InvalidArgumentError, LimitExceededError, PlimsollError
 from ._proto import kv_pb2 as pb
-from ._types import Range, check_bytes, encode_range
+from ._types import Durability, Range, check_bytes, encode_range
 
 MAX_KEY_BYTES = 4 << 10
 MAX_VALUE_BYTES = 4 << 20
@@ -73,6 +73,17 @@ class WriteBuffer:
             check_integer("minimum", 0 if minimum is None else minimum, key)
             check_integer("maximum", 0 if maximum is None else maximum, key)
         self._request.mutations.add(kind=pb.Mutation.ADD, key=key, amount=amount, minimum=minimum, maximum=maximum)
+
+    def set_durability(self, durability: Durability) -> None:
+        """With STANDBY, wait for the standby unless the lag limit is lifted. A timeout raises OutcomeUnknownError.
+
+        A transaction that writes nothing waits for what it has read. No value weakens a prefix's policy.
+        """
+        with self._first_error:
+            if not isinstance(durability, Durability):
+                raise InvalidArgumentError(f"durability is {durability!r}, which is not a Durability")
+        is_standby = durability is Durability.STANDBY
+        self._request.durability = pb.DURABILITY_STANDBY if is_standby else pb.DURABILITY_UNSPECIFIED
 
     def _reserve_entry(self, key: bytes, value: bytes = b"", *, is_condition: bool = False) -> None:
         with self._first_error:

@@ -25,6 +25,7 @@ const (
 	IncrementalCatchUp
 	NodeFailures
 	ChangeFeed
+	StandbyDurability
 )
 
 // Violation is one observation that breaks a promise.

@@ -213,6 +213,10 @@ var doctoredHistories = []struct {
 	{"loss follows the window", BoundedLoss, "outside the reported window", func(h *History) { h.Forks[1].LossWindow.End = 20 * time.Second }},
 	{"switchover loses a commit", BoundedLoss, "outside the reported window", func(h *History) { h.Forks[0].Parent.Timestamp = 15 }},
 	{"promotion drops a visible commit", BoundedLoss, "was then promoted", func(h *History) { h.Forks[0].Parent.Timestamp = 15 }},
+	{"bounded window loses a durable commit", StandbyDurability, "is durable", func(h *History) { h.getOperation("lost").IsDurable = true }},
+	{"open window loses a confirmed commit", StandbyDurability, "is durable", func(h *History) {
+		h.getOperation("lost").IsConfirmed, h.Forks[1].LossWindow.End = true, OpenEnd
+	}},
 
 	{"entry is missing", Reconciliation, "has no entry", func(h *History) { h.LostEntries = nil }},
 	{"entry of a proven commit is undecided", Reconciliation, "has an unknown outcome", func(h *History) {

@@ -66,7 +66,7 @@ func (c *checker) checkProbes() {
 	}
 }
 
-// checkLossWindows checks each acknowledged commit that a fork cut off (P6, P7).
+// checkLossWindows checks each acknowledged commit that a fork cut off (P6, P7, P12).
 func (c *checker) checkLossWindows() {
 	for _, fork := range c.Forks {
 		var lost []commit
@@ -84,6 +84,9 @@ func (c *checker) checkLossWindows() {
 			firstAcknowledgment, lastSend = min(firstAcknowledgment, operation.End), max(lastSend, sendTime)
 			if window := fork.LossWindow; window == nil || operation.End < window.Start || sendTime > window.End {
 				c.addViolation(BoundedLoss, "%v was lost at the fork %v, outside the reported window %v", operation, fork.Parent, window)
+			}
+			if window := fork.LossWindow; operation.IsConfirmed || operation.IsDurable && (window == nil || window.End != OpenEnd) {
+				c.addViolation(StandbyDurability, "%v is durable, and was lost at the fork %v with the window %v", operation, fork.Parent, window)
 			}
 		}
 		if !fork.IsLimitLifted && lastSend-firstAcknowledgment > c.LagLimit {

@@ -1,5 +1,5 @@
 // Package history describes what the clients and the operator of a deployment
-// observed, and checks it against the promises P1 to P11 of docs/operate/guarantees.md.
+// observed, and checks it against the promises P1 to P12 of docs/operate/guarantees.md.
 //
 // The package imports nothing from the system that it checks. It uses reported
 // timestamps only as a proposed serial order: it replays that order in a model,
@@ -109,6 +109,8 @@ type Operation struct {
 	// Commit is set if the operation succeeded and wrote.
 	Commit        Position
 	TransactionID string
+	// IsDurable means that the operation has asked for standby durability, and IsConfirmed that it has been reported to have it.
+	IsDurable, IsConfirmed bool
 }
 
 // Attempt is one run of a transaction's function.

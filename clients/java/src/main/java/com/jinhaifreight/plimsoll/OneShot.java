@@ -9,6 +9,7 @@ public final class OneShot {
   final List<Kv.Condition> conditions = new ArrayList<>();
   final List<Kv.Mutation> mutations = new ArrayList<>();
   long byteCount;
+  Kv.Durability durability = Kv.Durability.DURABILITY_UNSPECIFIED;
 
   public OneShot requireAbsent(byte[] key) {
     return addCondition(key, Kv.Condition.newBuilder().setKind(Kv.Condition.Kind.ABSENT));
@@ -52,7 +53,14 @@ public final class OneShot {
     return addMutation(newMutation(Kv.Mutation.Kind.ADD, key).setAmount(amount).setMinimum(minimum).setMaximum(maximum));
   }
 
+  /** With STANDBY, waits for the standby unless the lag limit is lifted. A timeout is an unknown outcome. No value weakens a prefix's policy. */
+  public OneShot setDurability(Durability requested) {
+    durability = requested == Durability.STANDBY ? Kv.Durability.DURABILITY_STANDBY : Kv.Durability.DURABILITY_UNSPECIFIED;
+    return this;
+  }
+
   OneShot addAll(OneShot other) {
+    durability = other.durability;
     conditions.addAll(other.conditions);
     mutations.addAll(other.mutations);
     byteCount += other.byteCount;

@@ -16,12 +16,14 @@ final class Reader {
   private static final int MAX_STANDBY_BEHIND_RETRIES = 3;
 
   final Pool pool;
-  /** Permits a read point that is bound to a shard's leader, which saves a round trip. */
+  /** Permits a read point that is bound to a shard's leader, which saves a round trip. It is set exactly in an update. */
   final boolean mayBind;
   /** Has a zero timestamp until the first response. */
   Kv.ReadPoint point;
   /** A commit that a standby read must include. */
   ReadPoint minimum = new ReadPoint(0, 0);
+  /** A read has left its wait for the standby to the end of the update. Only the readers with mayBind do that. */
+  boolean hasUnconfirmedRows;
   private boolean checksFloor;
 
   Reader(Pool pool, boolean isStandby, boolean mayBind) {
@@ -68,7 +70,8 @@ final class Reader {
       List<ByteString> chunk = takeKeyChunk(keys, offset);
       boolean isLocking = locks != null && offset < Math.max(lockCount, 1);
       Kv.GetResponse response = sendRead(operation, chunk.isEmpty() ? null : chunk.get(0), isLocking ? locks : null, requested -> {
-        Kv.GetRequest.Builder request = Kv.GetRequest.newBuilder().addAllKeys(chunk).setReadPoint(requested).setBindToLeader(mayBind);
+        Kv.GetRequest.Builder request = Kv.GetRequest.newBuilder().addAllKeys(chunk).setReadPoint(requested)
+            .setBindToLeader(mayBind).setDefersStandbyWait(mayBind);
         if (isLocking) {
           locks.fillRequest(operation, request.setUnlockedKeyCount(Math.max(0, offset + chunk.size() - lockCount)));
         }
@@ -86,8 +89,8 @@ final class Reader {
   }
 
   Kv.ScanResponse readPage(Operation operation, Range range, int rowCount) {
-    Kv.ScanRequest.Builder request =
-        Kv.ScanRequest.newBuilder().setRange(range.toProto()).setLimit(rowCount).setReverse(range.isReverse).setBindToLeader(mayBind);
+    Kv.ScanRequest.Builder request = Kv.ScanRequest.newBuilder().setRange(range.toProto()).setLimit(rowCount).setReverse(range.isReverse)
+        .setBindToLeader(mayBind).setDefersStandbyWait(mayBind);
     Kv.ScanResponse response =
         sendRead(operation, range.start, null, requested -> Kv.Request.newBuilder().setScan(request.setReadPoint(requested))).getScan();
     Limits.checkArgument(response.getReverse() == range.isReverse,
@@ -110,6 +113,9 @@ final class Reader {
         Kv.Response response = node.executeRequest(operation, buildRequest.apply(buildRequestPoint(site.timeline, floors)), retryCount);
         checkPreviousFloor(operation, getResponsePoint(response).getTimeline(), floors);
         adoptReadPoint(getResponsePoint(response), floors);
+        if (response.getGet().getHasUnconfirmedRows() || response.getScan().getHasUnconfirmedRows()) {
+          hasUnconfirmedRows = true;
+        }
         return response;
       } catch (PlimsollException failure) {
         if (hasReadPoint() && failure.needsNewReadPoint()) {

@@ -31,6 +31,8 @@ public final class Transaction implements ReadView {
   boolean hasOwnReadPoint;
   /** Locks would not outlast the upload of the commit, so it takes none. */
   boolean isUploadSlow;
+  /** What the reads have got, if the attempt commits nothing. */
+  Durability readDurability = Durability.DEFAULT;
 
   private final Operation operation;
   /** Null in a read-only transaction. */
@@ -100,16 +102,24 @@ public final class Transaction implements ReadView {
     addWrite(() -> writes.addBounded(key, amount, minimum, maximum));
   }
 
+  /** See {@link OneShot#setDurability}. A transaction that writes nothing waits for what it has read. */
+  public void setDurability(Durability durability) {
+    runStep(() -> writes.setDurability(durability));
+  }
+
   /** Calls function. Its value is valid only if getRetryableFailure then returns null. Any exception ends the transaction. */
   <T> T runFunction(Function<? super Transaction, T> function) {
     reader.pool.checkOpen();
     operation.checkActive();
     try {
-      T value = function.apply(this);
+      T value = applyFunction(function);
       return runStep(() -> {
         hasOwnReadPoint = reader.hasReadPoint();
         if (!writes.mutations.isEmpty() && !isUploadSlow) {
           acquireLockSet();
+        }
+        if (writes.mutations.isEmpty() && writes.conditions.isEmpty()) {
+          readDurability = confirmReads();
         }
         return value;
       });
@@ -123,6 +133,29 @@ public final class Transaction implements ReadView {
     }
   }
 
+  private <T> T applyFunction(Function<? super Transaction, T> function) {
+    try {
+      return function.apply(this);
+    } catch (RuntimeException thrown) {
+      if (failure == null) {
+        runStep(this::confirmReads);
+      }
+      throw thrown;
+    }
+  }
+
+  /** Ends an attempt that sends no commit. Its caller may act on the reads, so they must be durable. */
+  private Durability confirmReads() {
+    boolean isRequired = reader.hasUnconfirmedRows || writes.durability == Kv.Durability.DURABILITY_STANDBY;
+    if (!isRequired || !reader.hasReadPoint() || reader.point.getStandby()) {
+      return Durability.DEFAULT;
+    }
+    if (locks != null) {
+      locks.releaseAll(reader.pool);
+    }
+    return StandbyWait.confirmTimeline(reader.pool, operation, reader.point.getTimeline());
+  }
+
   PlimsollException getRetryableFailure() {
     return failure != null && failure.needsNewReadPoint() ? failure : null;
   }
@@ -132,7 +165,7 @@ public final class Transaction implements ReadView {
   }
 
   Kv.CommitRequest.Builder buildCommitRequest() {
-    Kv.CommitRequest.Builder request = Kv.CommitRequest.newBuilder().setReadPoint(reader.point).setLockOwner(locks.owner)
+    Kv.CommitRequest.Builder request = Kv.CommitRequest.newBuilder().setReadPoint(reader.point).setLockOwner(locks.owner).setDurability(writes.durability)
         .addAllReadKeys(readVersions.keySet()).addAllConditions(writes.conditions).addAllMutations(writes.mutations);
     long byteCount = writes.byteCount;
     for (ByteString key : readVersions.keySet()) {

@@ -68,7 +68,7 @@ final class Update {
 
   private <T> Result<T> commitAttempt(Transaction attempt, T value) {
     if (attempt.writes.mutations.isEmpty() && attempt.writes.conditions.isEmpty()) {
-      return new Result<>(value, 0, attempt.reader.point.getTimeline(), new byte[0], retryCount + 1);
+      return new Result<>(value, 0, attempt.reader.point.getTimeline(), new byte[0], retryCount + 1, attempt.readDurability);
     }
     Kv.CommitRequest.Builder request = attempt.buildCommitRequest();
     Site site = pool.requireSite(false);
@@ -88,7 +88,8 @@ final class Update {
       ByteString transactionId = request.getTransactionId().isEmpty() ? response.getTransactionId() : request.getTransactionId();
       // The commit has released the locks on its read keys.
       locks.keys.removeAll(attempt.readVersions.keySet());
-      return new Result<>(value, response.getCommitTimestamp(), request.getReadPoint().getTimeline(), transactionId.toByteArray(), retryCount + 1);
+      return new Result<>(value, response.getCommitTimestamp(), request.getReadPoint().getTimeline(), transactionId.toByteArray(), retryCount + 1,
+          Durability.fromResponse(request, response));
     } catch (PlimsollException failure) {
       if (failure.getKind() != ErrorKind.OUTCOME_UNKNOWN) {
         operation.recordAbort();
@@ -135,7 +136,7 @@ final class Update {
       if (!outcome.getCommitted()) {
         throw new PlimsollException(ErrorKind.UNAVAILABLE, "the attempt was aborted after its reply was lost: " + failure.detail.getMessage());
       }
-      return Kv.CommitResponse.newBuilder().setCommitTimestamp(outcome.getCommitTimestamp()).build();
+      return Kv.CommitResponse.newBuilder().setCommitTimestamp(outcome.getCommitTimestamp()).setDurability(outcome.getDurability()).build();
     }
   }
 

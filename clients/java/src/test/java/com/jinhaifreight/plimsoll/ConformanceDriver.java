@@ -118,6 +118,7 @@ public final class ConformanceDriver {
         case "require_present" -> transaction.requirePresent(key);
         case "require_value" -> transaction.requireValue(key, step.getBytes("value"));
         case "require_version" -> transaction.requireVersion(key, step.getLong("version"));
+        case "set_standby_durability" -> transaction.setDurability(Durability.STANDBY);
         case "put" -> transaction.put(key, step.getBytes("value"));
         case "delete" -> transaction.delete(key);
         case "delete_range" -> transaction.deleteRange(step.getRange());
@@ -154,6 +155,7 @@ public final class ConformanceDriver {
         byte[] previous = row.map(Row::value).orElse(new byte[0]);
         update.put(key, ByteBuffer.allocate(previous.length + value.length).put(previous).put(value).array());
       }
+      case "set_standby_durability" -> update.setDurability(Durability.STANDBY);
       case "put" -> update.put(key, value);
       case "delete" -> update.delete(key);
       case "delete_range" -> update.deleteRange(step.getRange());
@@ -214,6 +216,7 @@ public final class ConformanceDriver {
   private static void addResult(JsonObject response, Result<?> result) {
     addPoint(response, result.toReadPoint());
     addBytes(response, "transaction_id", result.transactionId());
+    response.addProperty("durability", result.durability() == Durability.DEFAULT ? "" : result.durability().name().toLowerCase(Locale.ROOT));
   }
 
   private static void addPoint(JsonObject response, ReadPoint point) {
