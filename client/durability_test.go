@@ -12,7 +12,7 @@ func TestCommitFailsIfNodeIgnoresDurability(t *testing.T) {
 	transaction.Put([]byte("key"), nil)
 	transaction.SetDurability(DurabilityStandby)
 	_, err := db.Commit(newTestContext(t), &transaction)
-	requireErrorKind(t, err, ErrOutcomeUnknown)
+	_ = requireErrorKind(t, err, ErrOutcomeUnknown)
 	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 1)
 }
 

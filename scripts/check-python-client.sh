@@ -25,7 +25,7 @@ install_tools() {
 generate_code() {
   local sources="$work_directory/proto/plimsoll/_proto" name
   mkdir -p "$sources" "$1/plimsoll/_proto"
-  for name in kv feed; do
+  for name in kv feed reconcile; do
     sed 's|^import "api/plimsollv1/|import "plimsoll/_proto/|' "api/plimsollv1/$name.proto" >"$sources/$name.proto"
   done
   "$python" -m grpc_tools.protoc -I "$work_directory/proto" --python_out "$1" --pyi_out "$1" "$sources"/*.proto

@@ -25,6 +25,11 @@
       <version>1.41.3</version>
     </dependency>
     <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-stub</artifactId>
+      <version>1.41.3</version>
+    </dependency>
+    <dependency>
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
       <version>3.21.12</version>
@@ -58,6 +63,7 @@
                 <argument>--java_out=.</argument>
                 <argument>api/plimsollv1/kv.proto</argument>
                 <argument>api/plimsollv1/feed.proto</argument>
+                <argument>api/plimsollv1/reconcile.proto</argument>
               </arguments>
             </configuration>
           </execution>

@@ -46,6 +46,8 @@ def run_steps(target: Any, steps: list[Message]) -> list[list[Message]]:
     for step in steps:
         key, value = decode_field(step, "key"), decode_field(step, "value")
         key_range = plimsoll.Range(decode_field(step, "start"), decode_field(step, "end"))
+        if step.get("shard") is not None:
+            key_range = key_range.in_shard(step["shard"])
         match step["op"]:
             case "get":
                 reads.append(target.get_many(map(base64.b64decode, step["keys"])))
@@ -95,15 +97,19 @@ def encode_point(point: plimsoll.ReadPoint) -> Message:
     return {"timestamp": str(point.timestamp), "timeline": str(point.timeline)}
 
 
+def encode_mutations(mutations: list[plimsoll.Mutation]) -> list[Message]:
+    return [{"op": item.kind, "key": item.key, "value": item.value, "amount": str(item.amount)} for item in mutations]
+
+
+def encode_lost_transaction(lost: plimsoll.LostTransaction) -> Message:
+    return {"transaction_id": lost.transaction_id, "state": lost.state, "mutations": encode_mutations(lost.mutations)}
+
+
 def encode_transaction(transaction: plimsoll.CommittedTransaction) -> Message:
-    mutations = [
-        {"op": item.kind, "key": item.key, "value": item.value, "amount": str(item.amount)}
-        for item in transaction.mutations
-    ]
     return {
         "timestamp": str(transaction.timestamp),
         "transaction_id": transaction.transaction_id,
-        "mutations": mutations,
+        "mutations": encode_mutations(transaction.mutations),
     }
 
 
@@ -146,6 +152,13 @@ class Driver:
                 )
             case "wait_for_standby":
                 self.client.wait_for_standby(plimsoll.Result(None, point.timestamp, point.timeline), timeout=timeout)
+            case "get_shard_count":
+                return {"count": self.client.get_shard_count()}
+            case "find_lost":
+                ids = map(base64.b64decode, request["transaction_ids"])
+                lookup = self.client.find_lost_transactions(ids, timeout=timeout)
+                entries = list(map(encode_lost_transaction, lookup.transactions))
+                return {"transactions": entries, "incomplete_reason": lookup.incomplete_reason}
             case "open_snapshot":
                 snapshot = self.client.open_snapshot(standby=standby, max_age=max_age, timeout=timeout)
                 self.snapshots[request["id"]] = snapshot

@@ -77,6 +77,7 @@ func TestConformance(t *testing.T) {
 		t.Run("Integers", f.testIntegers)
 		t.Run("ReadYourWrites", f.testReadYourWrites)
 		t.Run("Pages", f.testPages)
+		t.Run("Shards", f.testShards)
 		t.Run("Conditions", f.testConditions)
 		t.Run("Contention", f.testContention)
 		t.Run("ContendedOverwrites", f.testContendedOverwrites)
@@ -280,7 +281,7 @@ func (f fixture) startFeedCheck(t *testing.T, prefix string) *feedCheck {
 func (c *feedCheck) commitNext(t *testing.T) {
 	t.Helper()
 	commit := c.runSteps(t, "update", newGet("unwatched"), c.remaining[0], newPut("unwatched", ""))
-	c.expected, c.remaining = append(c.expected, feedTransaction{commit.Timestamp, commit.TransactionID, c.remaining[:1]}), c.remaining[1:]
+	c.expected, c.remaining = append(c.expected, feedTransaction{commit.Timestamp, commit.TransactionID, c.remaining[:1], ""}), c.remaining[1:]
 }
 
 func (c *feedCheck) requireDelivery(t *testing.T) {

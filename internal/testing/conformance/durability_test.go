@@ -26,6 +26,7 @@ func TestDurability(t *testing.T) {
 			f.waitForCommand(t, "standby", "suspend")
 			f.requireDurability(t, "primary")
 		})
+		t.Run("LostTransactions", f.testLostTransactions)
 	})
 }
 
@@ -48,7 +49,7 @@ func (f fixture) requireDurability(t *testing.T, expected string) {
 func (f fixture) testSilentStandby(t *testing.T) {
 	f.waitForCommand(t, "local", "link", "--cut")
 	sendBriefly := func(op string, steps ...step) response {
-		return f.sendRequest(request{Op: op, Steps: steps, TimeoutMs: time.Second.Milliseconds()})
+		return f.sendRequest(request{Op: op, Steps: steps, TimeoutMs: 2 * time.Second.Milliseconds()})
 	}
 	for _, reply := range []response{
 		sendBriefly("commit", standbyDurabilityStep, newPut("request/1", "invoice")),
@@ -68,4 +69,20 @@ func (f fixture) testSilentStandby(t *testing.T) {
 	require.Equal(t, "outcome_unknown", sendBriefly("update", newLock("durable/counter"), newStep("append", "durable/counter", "2"), newPut("second", "1")).Error)
 	requireReads(t, f.runSteps(t, "update", newGet("second", "durable/1")), "second=1 durable/1=1")
 	f.runSteps(t, "commit", newPut("other", "5"))
+}
+
+// testLostTransactions promotes the standby while the link is still cut.
+func (f fixture) testLostTransactions(t *testing.T) {
+	lost, east := f.runSteps(t, "commit", newPut("lost", "1")), f.cluster.NodeIDsOf(localcluster.East)
+	require.NoError(t, f.cluster.Kill(east...))
+	f.waitForCommand(t, "promote", "--force", "--site", localcluster.West)
+	kept := f.runSteps(t, "commit", newPut("kept", "1"))
+	find := request{Op: "find_lost", TransactionIDs: [][]byte{kept.TransactionID, lost.TransactionID, lost.TransactionID}}
+	require.NotEmpty(t, f.requireSuccess(t, find).IncompleteReason)
+	f.waitForCommand(t, "local", "link", "--heal")
+	require.NoError(t, f.cluster.StartNodes(t.Context(), east...))
+	f.waitForCommand(t, "rejoin", "--site", localcluster.East)
+	poller.WaitUntil(t, "the log is complete", func() bool { return f.requireSuccess(t, find).IncompleteReason == "" })
+	expected := feedTransaction{TransactionID: lost.TransactionID, Mutations: []step{newPut("lost", "1")}, State: "pending"}
+	require.Equal(t, []feedTransaction{expected}, f.requireSuccess(t, find).Transactions)
 }

@@ -93,6 +93,11 @@ func (g *goDriver) runRequest(ctx context.Context, call request, reply *response
 	case "wait_for_standby":
 		_, err = g.database.WaitForStandby(ctx, client.Result{CommitTimestamp: client.Timestamp(call.Timestamp), Timeline: client.TimelineID(call.Timeline)})
 		return err
+	case "get_shard_count":
+		reply.Count = g.database.ShardCount()
+		return nil
+	case "find_lost":
+		return g.findLostTransactions(ctx, call, reply)
 	case "watch":
 		return g.readFeed(ctx, call, reply)
 	default:
@@ -142,18 +147,36 @@ func (g *goDriver) runSnapshotRequest(ctx context.Context, call request, reply *
 	return nil
 }
 
-func (g *goDriver) readFeed(ctx context.Context, call request, reply *response) error {
+func convertMutations(mutations []client.Mutation) (steps []step) {
 	names := map[client.MutationKind]string{client.MutationPut: "put", client.MutationDelete: "delete", client.MutationAdd: "add"}
+	for _, mutation := range mutations {
+		steps = append(steps, step{Op: names[mutation.Kind], Key: mutation.Key, Value: mutation.Value, Amount: mutation.Amount})
+	}
+	return steps
+}
+
+func (g *goDriver) findLostTransactions(ctx context.Context, call request, reply *response) error {
+	names := map[client.LostState]string{client.LostPending: "pending", client.LostApplied: "applied", client.LostDismissed: "dismissed"}
+	var ids []client.TransactionID
+	for _, id := range call.TransactionIDs {
+		ids = append(ids, client.TransactionID(id))
+	}
+	lookup, err := g.database.FindLostTransactions(ctx, ids...)
+	for _, lost := range lookup.Transactions {
+		reply.Transactions = append(reply.Transactions, feedTransaction{TransactionID: lost.ID[:], Mutations: convertMutations(lost.Mutations), State: names[lost.State]})
+	}
+	reply.IncompleteReason = lookup.IncompleteReason
+	return err
+}
+
+func (g *goDriver) readFeed(ctx context.Context, call request, reply *response) error {
 	after := client.ReadPoint{Timestamp: client.Timestamp(call.Timestamp), Timeline: client.TimelineID(call.Timeline)}
 	for batch, err := range g.database.Watch(ctx, client.WatchOptions{After: after, Prefix: call.Prefix}) {
 		if err != nil {
 			return err
 		}
 		for _, transaction := range batch.Transactions {
-			converted := feedTransaction{Timestamp: uint64(transaction.Timestamp), TransactionID: transaction.ID[:]}
-			for _, mutation := range transaction.Mutations {
-				converted.Mutations = append(converted.Mutations, step{Op: names[mutation.Kind], Key: mutation.Key, Value: mutation.Value, Amount: mutation.Amount})
-			}
+			converted := feedTransaction{Timestamp: uint64(transaction.Timestamp), TransactionID: transaction.ID[:], Mutations: convertMutations(transaction.Mutations)}
 			if reply.Transactions = append(reply.Transactions, converted); len(reply.Transactions) == call.Count {
 				return nil
 			}
@@ -238,7 +261,11 @@ func applyMutation(writes writeBuffer, mutation step) {
 }
 
 func (s step) getRange() client.Range {
-	return client.Range{Start: s.Start, End: s.End, Limit: s.Limit, Reverse: s.Reverse}
+	keyRange := client.Range{Start: s.Start, End: s.End, Limit: s.Limit, Reverse: s.Reverse}
+	if s.Shard != nil {
+		return keyRange.InShard(*s.Shard)
+	}
+	return keyRange
 }
 
 func (r *response) recordGet(keys [][]byte, getMany func([][]byte) ([]client.Value, error)) ([]client.Value, error) {

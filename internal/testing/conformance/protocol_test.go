@@ -43,6 +43,7 @@ type request struct {
 	Snapshot        int64    `json:"snapshot,omitempty"`
 	Prefix          []byte   `json:"prefix,omitempty"`
 	Count           int      `json:"count,omitempty"`
+	TransactionIDs  [][]byte `json:"transaction_ids,omitempty"`
 }
 
 type step struct {
@@ -53,6 +54,7 @@ type step struct {
 	Start      []byte   `json:"start,omitempty"`
 	End        []byte   `json:"end,omitempty"`
 	Limit      int      `json:"limit,omitempty"`
+	Shard      *int     `json:"shard,omitempty"`
 	Reverse    bool     `json:"reverse,omitempty"`
 	Amount     int64    `json:"amount,string,omitempty"`
 	Bounded    bool     `json:"bounded,omitempty"`
@@ -72,18 +74,22 @@ type feedTransaction struct {
 	Timestamp     uint64 `json:"timestamp,string"`
 	TransactionID []byte `json:"transaction_id"`
 	Mutations     []step `json:"mutations"`
+	// State is set for a lost transaction.
+	State string `json:"state"`
 }
 
 type response struct {
 	position
-	ID            int64             `json:"id"`
-	Reads         [][]row           `json:"reads"`
-	TransactionID []byte            `json:"transaction_id"`
-	Durability    string            `json:"durability"`
-	Transactions  []feedTransaction `json:"transactions"`
-	Error         string            `json:"error"`
-	Message       string            `json:"message"`
-	Key           []byte            `json:"key"`
+	ID               int64             `json:"id"`
+	Reads            [][]row           `json:"reads"`
+	TransactionID    []byte            `json:"transaction_id"`
+	Durability       string            `json:"durability"`
+	Transactions     []feedTransaction `json:"transactions"`
+	Count            int               `json:"count"`
+	IncompleteReason string            `json:"incomplete_reason"`
+	Error            string            `json:"error"`
+	Message          string            `json:"message"`
+	Key              []byte            `json:"key"`
 }
 
 // driver is the process that runs one client. It is safe for concurrent use.

@@ -167,7 +167,7 @@ func TestDurabilityOnProcesses(t *testing.T) {
 	c.expectOutput("with standby durability", "delete", "other", "--durability", "standby")
 	c.expectOutput("with standby durability", "txn", "put other 3", "--durability", "standby")
 	c.run("local", "link", "--cut")
-	c.expectFailure("unknown", "put", "invoice/2", "1", "--timeout", "1s")
+	c.expectFailure("unknown", "put", "invoice/2", "1", "--timeout", "4s")
 	waiting := make(chan string)
 	go func() {
 		output, err := c.tryRun("put", "invoice/3", "1", "--timeout", "1m")
@@ -202,7 +202,7 @@ func TestBackupCarriesPolicies(t *testing.T) {
 	source.run("put", "customs/1", "filed")
 	source.run("delete", "--prefix", "invoice/")
 	// The undo waits until the log has these commits.
-	source.run("undo", archive, "--from", undoTime.Format(time.RFC3339Nano), "--prefix", "invoice/")
+	source.run("undo", archive, "--from", undoTime.Format(time.RFC3339Nano), "--to", time.Now().Format(time.RFC3339Nano), "--prefix", "invoice/")
 	source.expectOutput("due", "get", "invoice/1")
 	require.NotContains(t, source.run("policy", "list"), "invoice/")
 

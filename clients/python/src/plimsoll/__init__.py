@@ -20,6 +20,7 @@ from ._errors import (
     UnavailableError,
 )
 from ._feed import ChangeBatch, CommittedTransaction, Mutation
+from ._lost import LostLookup, LostTransaction
 from ._reader import ANY_AGE
 from ._snapshot import Snapshot
 from ._transaction import Transaction
@@ -45,6 +46,8 @@ __all__ = [
     "HistoryExpiredError",
     "InvalidArgumentError",
     "LimitExceededError",
+    "LostLookup",
+    "LostTransaction",
     "Mutation",
     "OneShot",
     "OutcomeUnknownError",

@@ -12,6 +12,7 @@ from ._connection import Credentials, FilePath
 from ._errors import ConflictError, InvalidArgumentError, PlimsollError, SnapshotExpiredError
 from ._feed import ChangeBatch, watch_changes
 from ._locks import Locks
+from ._lost import LostLookup, find_lost_transactions
 from ._pool import Pool
 from ._proto import feed_pb2
 from ._proto import kv_pb2 as pb
@@ -125,6 +126,14 @@ class Client:
                     f"timeline {commit.timeline:016x} has ended, and what the transaction has read may be lost"
                 )
         return reader.fetch_read_point()
+
+    def find_lost_transactions(self, transaction_ids: Iterable[bytes], *, timeout: float | None = None) -> LostLookup:
+        """Search the reconciliation log for the IDs of results and unknown outcomes. Look up many in one call."""
+        return find_lost_transactions(self._pool, transaction_ids, self._create_retrier(timeout))
+
+    def get_shard_count(self) -> int:
+        """Return the number of shards, for Range.in_shard."""
+        return self._pool.shard_count
 
     def open_snapshot(
         self,

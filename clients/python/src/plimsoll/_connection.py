@@ -142,15 +142,17 @@ class Connection:
             and time.monotonic() - self._last_failure_time < _AVOIDANCE_DURATION
         )
 
-    def call_method[R: Message](self, method: str, request: Message, response_type: type[R], timeout: float) -> R:
-        """Call a unary method of KeyValue once. A failure is a CallError."""
-        return _run_without_signals(lambda: self._send_request(method, request, response_type, timeout))
+    def call_method[R: Message](
+        self, method: str, request: Message, response_type: type[R], timeout: float, service: str = "KeyValue"
+    ) -> R:
+        """Call a unary method once. A failure is a CallError."""
+        return _run_without_signals(lambda: self._send_request(f"{service}/{method}", request, response_type, timeout))
 
     def _send_request[R: Message](self, method: str, request: Message, response_type: type[R], timeout: float) -> R:
         encoded = request.SerializeToString()
         channel = self._channel if len(encoded) < LARGE_REQUEST_BYTES else self._upload_channel
         try:
-            stub = channel.unary_unary(f"/plimsoll.v1.KeyValue/{method}")
+            stub = channel.unary_unary(f"/plimsoll.v1.{method}")
             response = response_type.FromString(stub(encoded, timeout=timeout, metadata=self._build_metadata()))
         except (grpc.RpcError, ValueError, DecodeError) as cause:  # A closed channel raises ValueError.
             failure = CallError(self.address, cause)
@@ -161,7 +163,7 @@ class Connection:
                 # The pool then opens new channels, which read the certificate files again.
                 self.close()
             raise failure from None
-        if method != "GetTopology":
+        if method != "KeyValue/GetTopology":
             self._consecutive_failure_count = 0
         return response
 

@@ -146,8 +146,10 @@ def _decode_batch(response: feed_pb2.WatchResponse) -> ChangeBatch:
         token = response.resume_token[:-_TOKEN_POSITION_BYTES] + source.timestamp.to_bytes(8, "big") + source.id
         if source.next_fingerprint:
             token = b"\x02" + token[1:] + source.next_fingerprint.to_bytes(8, "big")
-        mutations = [
-            Mutation(_MUTATION_KINDS[item.kind], item.key, item.value, item.amount) for item in source.mutations
-        ]
+        mutations = list(map(decode_mutation, source.mutations))
         transactions.append(CommittedTransaction(source.timestamp, source.id, source.wall_time, mutations, token))
     return ChangeBatch(transactions, response.resolved_timestamp, response.timeline, response.resume_token)
+
+
+def decode_mutation(mutation: pb.Mutation) -> Mutation:
+    return Mutation(_MUTATION_KINDS[mutation.kind], mutation.key, mutation.value, mutation.amount)

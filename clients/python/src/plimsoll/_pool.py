@@ -61,6 +61,7 @@ class Pool:
         self._attachment_counts: Counter[int] = Counter()
         # The route with the newest epoch, of the primary if that has one. It outlasts its connection.
         self.last_contact: Route | None = None
+        self.shard_count = 0
 
     def discover_nodes(self, endpoints: list[str], timeout: float) -> None:
         """Wait for both sites, because the first to answer may be a primary that does not know of its replacement."""
@@ -224,6 +225,7 @@ class Pool:
                 raise UnavailableError(
                     f"node {connection.address} is of deployment {topology.deployment_id}, not {self.deployment_id}"
                 )
+            self.shard_count = len(topology.shard_leaders)
             self._superseded_timelines.update(topology.timelines[:-1])
             recorded = self._routes[connection.address] = Route(connection, topology)
             if topology.attachment_count > self._attachment_counts[recorded.timeline]:

@@ -64,6 +64,8 @@ class Transaction(WriteBuffer):
         """Iterate over key_range in key order. The part that the iteration covers is protected against phantoms."""
         with self._first_error:
             check_limit(limit)
+            if self._locks and key_range.shard is not None:
+                raise InvalidArgumentError("a range of one shard can only be scanned in a view or a snapshot")
             self._acquire_earlier_locks()
             self._overlay.index_mutations(self._request.mutations)
             index = len(self._scanned_ranges)

@@ -22,12 +22,15 @@ class Range:
 
     start: bytes = b""
     end: bytes = b""
+    shard: int | None = None
 
     def __post_init__(self) -> None:
         check_bytes("start", self.start)
         check_bytes("end", self.end)
         if self.end and self.start > self.end:
             raise InvalidArgumentError(f"the range start {self.start!r} is after its end {self.end!r}")
+        if self.shard is not None and not (isinstance(self.shard, int) and 0 <= self.shard < 2**32):
+            raise InvalidArgumentError(f"shard is {self.shard!r}, but must be in [0, Client.get_shard_count())")
 
     @classmethod
     def from_prefix(cls, prefix: bytes) -> "Range":
@@ -35,6 +38,10 @@ class Range:
         check_bytes("prefix", prefix)
         stem = prefix.rstrip(b"\xff")
         return cls(prefix, stem[:-1] + bytes([stem[-1] + 1]) if stem else b"")
+
+    def in_shard(self, shard: int) -> "Range":
+        """Return this range restricted to one shard, for a scan in a view or a snapshot."""
+        return Range(self.start, self.end, shard)
 
     def __contains__(self, key: bytes) -> bool:
         return self.start <= key and (not self.end or key < self.end)
@@ -78,4 +85,4 @@ def check_bytes(name: str, argument: object) -> None:
 
 
 def encode_range(key_range: Range) -> pb.KeyRange:
-    return pb.KeyRange(start=key_range.start, end=key_range.end)
+    return pb.KeyRange(start=key_range.start, end=key_range.end, shard=key_range.shard)

@@ -60,6 +60,9 @@ class WriteBuffer:
     def delete_range(self, key_range: Range) -> None:
         """Remove the rows that key_range has at the commit. Each counts towards the transaction's limits."""
         self._reserve_entry(b"", key_range.start + key_range.end)
+        with self._first_error:
+            if key_range.shard is not None:
+                raise InvalidArgumentError("a range of one shard can only be scanned, in a view or a snapshot")
         self._request.mutations.add(kind=pb.Mutation.DELETE_RANGE, range=encode_range(key_range))
 
     def add(self, key: bytes, amount: int, *, minimum: int | None = None, maximum: int | None = None) -> None:

@@ -27,7 +27,7 @@ public record ChangeBatch(List<Commit> transactions, ReadPoint resolved, byte[] 
         transaction.getMutationsList().stream().map(ChangeBatch::convertMutation).toList());
   }
 
-  private static Mutation convertMutation(Kv.Mutation mutation) {
+  static Mutation convertMutation(Kv.Mutation mutation) {
     return new Mutation(
         Kind.valueOf(mutation.getKind().name()), mutation.getKey().toByteArray(), mutation.getValue().toByteArray(), mutation.getAmount());
   }

@@ -1,6 +1,7 @@
 package com.jinhaifreight.plimsoll;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -114,6 +115,16 @@ public final class Client implements AutoCloseable {
 
   public CompletableFuture<ReadPoint> waitForStandbyAsync(ReadPoint commit) {
     return calls.submitCall(timeout, operation -> readStandbyPoint(operation, commit));
+  }
+
+  /** Searches the reconciliation log for the IDs of results and unknown outcomes. It scans the log once per 10,000 IDs, so look up many in one call. */
+  public LostLookup findLostTransactions(Collection<byte[]> transactionIds) {
+    return LostSearch.findTransactions(pool, new Operation(timeout), transactionIds);
+  }
+
+  /** Returns the number of shards, for {@link Range#inShard}. */
+  public int getShardCount() {
+    return pool.shardCount;
   }
 
   /** Pins the latest state of all shards, and renews the pin in the background. */

@@ -39,6 +39,7 @@ public final class OneShot {
   /** Deletes the rows that range has at the commit. Each counts towards the transaction's limits. */
   public OneShot deleteRange(Range range) {
     Limits.checkArgument(range.limit == 0, "the range has the limit " + range.limit + ", but deleteRange deletes all of its rows");
+    Limits.checkArgument(range.shard == null, "a range of one shard can only be scanned, in a view or a snapshot");
     return addMutation(Kv.Mutation.newBuilder().setKind(Kv.Mutation.Kind.DELETE_RANGE).setRange(range.toProto()));
   }
 

@@ -1,7 +1,11 @@
 package com.jinhaifreight.plimsoll;
 
+import com.google.protobuf.Any;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.protobuf.StatusProto;
 import java.util.Objects;
 import plimsoll.v1.Kv;
 
@@ -53,6 +57,20 @@ public class PlimsollException extends RuntimeException {
     String cause = status.getCause() == null ? "" : ": " + status.getCause().getMessage();
     String message = "node " + address + ": " + Objects.toString(status.getDescription(), "the stream has ended") + cause;
     return new PlimsollException(isDenied ? ErrorKind.PERMISSION_DENIED : ErrorKind.UNAVAILABLE, message);
+  }
+
+  /** Prefers the Error among the details in trailers, which may be null. */
+  static PlimsollException fromStatus(String address, Status status, Metadata trailers) {
+    try {
+      for (Any detail : StatusProto.fromStatusAndTrailers(status, trailers).getDetailsList()) {
+        if (detail.is(Kv.Error.class)) {
+          return fromError(detail.unpack(Kv.Error.class));
+        }
+      }
+      return fromStatus(address, status);
+    } catch (InvalidProtocolBufferException | IllegalArgumentException malformed) {
+      return fromStatus(address, status.withCause(malformed));
+    }
   }
 
   PlimsollException withLostReply() {

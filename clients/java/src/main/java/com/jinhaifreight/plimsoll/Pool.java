@@ -21,6 +21,8 @@ final class Pool {
   final Transport transport;
   final StandbyFloor standbyFloor = new StandbyFloor();
 
+  volatile int shardCount;
+
   final Map<String, Node> nodes = new ConcurrentHashMap<>();
   private final Set<Long> supersededTimelines = ConcurrentHashMap.newKeySet();
   private final Thread prober = Transport.newDaemonThread(this::probeNodes);
@@ -114,6 +116,7 @@ final class Pool {
     if (topology.getAttachmentCount() != 0) {
       attachmentCounts.merge(Site.getTimeline(topology), topology.getAttachmentCount(), Math::max);
     }
+    shardCount = topology.getShardLeadersCount();
     node.topology = topology;
     node.failure = null;
     rebuildSites();

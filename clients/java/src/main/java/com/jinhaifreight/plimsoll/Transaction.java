@@ -217,6 +217,7 @@ public final class Transaction implements ReadView {
   }
 
   private Iterator<Row> startScan(Range range) {
+    Limits.checkArgument(locks == null || range.shard == null, "a range of one shard can only be scanned in a view or a snapshot");
     acquireLockSet();
     ScanIterator scan = new ScanIterator(range, overlay.copyRange(range), (part, rowCount) -> reader.readPage(operation, part, rowCount));
     if (locks != null) {

@@ -22,6 +22,8 @@ import javax.net.ssl.X509TrustManager;
 import plimsoll.v1.FeedOuterClass.WatchRequest;
 import plimsoll.v1.FeedOuterClass.WatchResponse;
 import plimsoll.v1.Kv;
+import plimsoll.v1.Reconcile.FindLostTransactionsRequest;
+import plimsoll.v1.Reconcile.FindLostTransactionsResponse;
 
 /** Creates gRPC channels and call headers with a client's credentials. */
 final class Transport {
@@ -29,6 +31,9 @@ final class Transport {
       MethodDescriptor.MethodType.BIDI_STREAMING, Kv.BatchRequest.getDefaultInstance(), Kv.BatchResponse.getDefaultInstance());
   static final MethodDescriptor<WatchRequest, WatchResponse> WATCH = describeMethod("plimsoll.v1.Feed/Watch",
       MethodDescriptor.MethodType.SERVER_STREAMING, WatchRequest.getDefaultInstance(), WatchResponse.getDefaultInstance());
+  static final MethodDescriptor<FindLostTransactionsRequest, FindLostTransactionsResponse> FIND_LOST_TRANSACTIONS = describeMethod(
+      "plimsoll.v1.Admin/FindLostTransactions", MethodDescriptor.MethodType.UNARY,
+      FindLostTransactionsRequest.getDefaultInstance(), FindLostTransactionsResponse.getDefaultInstance());
   private static final int MAX_RESPONSE_BYTES = 128 << 20;
 
   private final boolean usesTls;

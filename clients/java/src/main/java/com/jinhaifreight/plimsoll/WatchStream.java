@@ -1,19 +1,15 @@
 package com.jinhaifreight.plimsoll;
 
-import com.google.protobuf.Any;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
-import io.grpc.protobuf.StatusProto;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import plimsoll.v1.FeedOuterClass.WatchRequest;
 import plimsoll.v1.FeedOuterClass.WatchResponse;
-import plimsoll.v1.Kv;
 
 /** One Watch call. It has its own connection, so that no transaction queues behind its responses. */
 final class WatchStream extends ClientCall.Listener<WatchResponse> {
@@ -63,21 +59,8 @@ final class WatchStream extends ClientCall.Listener<WatchResponse> {
 
   @Override
   public void onClose(Status status, Metadata trailers) {
-    failure = status.isOk() ? null : convertStatus(status, trailers);
+    failure = status.isOk() ? null : PlimsollException.fromStatus(address, status, trailers);
     responses.add(Optional.empty());
-  }
-
-  private PlimsollException convertStatus(Status status, Metadata trailers) {
-    try {
-      for (Any detail : StatusProto.fromStatusAndTrailers(status, trailers).getDetailsList()) {
-        if (detail.is(Kv.Error.class)) {
-          return PlimsollException.fromError(detail.unpack(Kv.Error.class));
-        }
-      }
-      return PlimsollException.fromStatus(address, status);
-    } catch (InvalidProtocolBufferException | IllegalArgumentException malformed) {
-      return PlimsollException.fromStatus(address, status.withCause(malformed));
-    }
   }
 
   void close() {

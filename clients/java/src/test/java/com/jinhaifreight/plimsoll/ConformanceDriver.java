@@ -83,6 +83,8 @@ public final class ConformanceDriver {
         addPoint(response, request.getFlag("standby") ? client.viewStandby(function) : client.view(function));
       }
       case "wait_for_standby" -> client.waitForStandby(point);
+      case "get_shard_count" -> response.addProperty("count", client.getShardCount());
+      case "find_lost" -> addLookup(response, client.findLostTransactions(request.getByteArrays("transaction_ids")));
       case "open_snapshot" -> {
         Snapshot snapshot = client.openSnapshot(request.getFlag("standby") ? Snapshot.Options.STANDBY : Snapshot.Options.PRIMARY);
         snapshots.put(request.getLong("id"), snapshot);
@@ -177,6 +179,17 @@ public final class ConformanceDriver {
     return transactions;
   }
 
+  private static void addLookup(JsonObject response, LostLookup lookup) {
+    JsonArray transactions = new JsonArray();
+    for (LostLookup.Entry entry : lookup.transactions()) {
+      JsonObject encoded = encodeCommit(new ChangeBatch.Commit(0, entry.transactionId(), entry.wallTime(), entry.mutations()));
+      encoded.addProperty("state", entry.state().name().toLowerCase(Locale.ROOT));
+      transactions.add(encoded);
+    }
+    response.add("transactions", transactions);
+    response.addProperty("incomplete_reason", lookup.incompleteReason());
+  }
+
   private static JsonObject encodeCommit(ChangeBatch.Commit commit) {
     JsonArray mutations = new JsonArray();
     for (ChangeBatch.Mutation mutation : commit.mutations()) {
@@ -261,7 +274,11 @@ public final class ConformanceDriver {
     }
 
     List<byte[]> getKeys() {
-      return getList("keys").stream().map(key -> Base64.getDecoder().decode(key.getAsString())).toList();
+      return getByteArrays("keys");
+    }
+
+    List<byte[]> getByteArrays(String name) {
+      return getList(name).stream().map(key -> Base64.getDecoder().decode(key.getAsString())).toList();
     }
 
     String getStepName() {
@@ -270,6 +287,7 @@ public final class ConformanceDriver {
 
     Range getRange() {
       Range range = Range.of(getBytes("start"), getBytes("end")).withLimit((int) getLong("limit"));
+      range = findField("shard").isPresent() ? range.inShard((int) getLong("shard")) : range;
       return getFlag("reverse") ? range.reversed() : range;
     }
   }
