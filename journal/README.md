@@ -26,6 +26,8 @@ and its [glossary](../docs/reference/glossary.md) has today's terms. Older entri
 | Scale | [Scale-out](scale-out.md), [separate machines](separate-machines.md), [data larger than memory](larger-than-memory.md), [the large run](large-run.md), [the rate of a rebuild](rebuild-rate.md), [unexplained events](unexplained-stalls.md) |
 | Operations | [Versions and settings](versions-and-settings.md), [the minimum version](minimum-version.md), [findings](findings.md), [credentials](credentials.md), [removing data and the audit log](removing-data.md) |
 | Feed and backup | [Change feed](change-feed.md), [backup](backup.md), [resumable backups](resumable-backups.md), [starting from a backup](starting-from-a-backup.md), [encrypted backups](encrypted-backups.md), [importing tables](importing-tables.md), [point-in-time recovery and undo](point-in-time-recovery.md), [jobs](jobs.md) |
+| Operations | [Versions and settings](versions-and-settings.md), [the minimum version](minimum-version.md), [findings](findings.md), [finding hot keys](load-sampling.md), [credentials](credentials.md), [removing data and the audit log](removing-data.md) |
+| Feed and backup | [Change feed](change-feed.md), [backup](backup.md), [point-in-time recovery and undo](point-in-time-recovery.md), [jobs](jobs.md) |
 | Verification | [Simulator](simulator.md), [drills](drills.md), [acceptance test](acceptance-test.md), [mutants](mutants.md), [code review](code-review.md), [a second review](review.md), [a review of the proofs](proof-review.md), [narrowing the simulator's exemptions](simulator-exemptions.md) |
 | Test infrastructure | [Load generator](load-generator.md), [link emulator](link-emulator.md), [local processes](local-processes.md) |
 | Structure | [Package layers](package-layers.md), [the manual](manual.md), [its contradictions](contradictions.md) |

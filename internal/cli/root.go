@@ -78,7 +78,7 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 		newPutCommand(a), newRestoreCommand(a), newJobCommand(a), newScanCommand(a), newTxnCommand(a), newUndoCommand(a), newWatchCommand(a))
 	addCommandGroup(root, "Operations",
 		newAuditCommand(a), newCompactCommand(a), newNodeCommand(a), newPolicyCommand(a), newPromoteCommand(a), newReconcileCommand(a),
-		newRejoinCommand(a), newSiteCommand(a), newSnapshotCommand(a),
+		newRejoinCommand(a), newSiteCommand(a), newSnapshotCommand(a), newTopCommand(a), newUsageCommand(a),
 		newStandbyCommand(a), newStatusCommand(a), newSwitchoverCommand(a), newUpgradeCommand(a), newVerifyCommand(a), newWitnessCommand(a))
 	addCommandGroup(root, "Testing", newBenchCommand(a), newDrillCommand(a), newFloorCommand(a))
 	return root

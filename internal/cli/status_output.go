@@ -170,7 +170,7 @@ func writeShards(w io.Writer, site *plimsollv1.SiteStatus) {
 		}
 		rows = append(rows, []string{fmt.Sprintf("  %d", shard.GetShard()), formatOptional(shard.GetLeader()), fmt.Sprint(shard.GetTerm()),
 			health.FormatIDs(shard.GetVoters()), health.FormatIDs(shard.GetSynchronized()), health.FormatIDs(shard.GetLearners()),
-			completeTimestamp, inDoubtCount})
+			completeTimestamp, inDoubtCount, fmt.Sprint(shard.GetCommitsPerSecond()), fmt.Sprint(shard.GetReadsPerSecond()), formatByteCount(shard.GetTableBytes())})
 	}
-	writeTable(w, []string{"  SHARD", "LEADER", "TERM", "VOTERS", "CURRENT", "LEARNERS", "COMPLETE TO", "IN DOUBT"}, rows)
+	writeTable(w, []string{"  SHARD", "LEADER", "TERM", "VOTERS", "CURRENT", "LEARNERS", "COMPLETE TO", "IN DOUBT", "COMMITS/S", "READS/S", "SIZE"}, rows)
 }

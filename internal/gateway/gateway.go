@@ -88,6 +88,9 @@ func New(env actor.Env, config Config) *Gateway {
 // GetStats returns the live counters. Any goroutine may call it.
 func (g *Gateway) GetStats() *Stats { return &g.stats }
 
+// GetShardCount may be called from any goroutine.
+func (g *Gateway) GetShardCount() int { return g.config.ShardCount }
+
 // GetLastFetch returns the epoch of the newest served fetch of the timeline, or zero, and the time at which it was sent.
 func (g *Gateway) GetLastFetch() (kv.Epoch, time.Duration) {
 	return g.lastFetch.epoch, g.lastFetch.time

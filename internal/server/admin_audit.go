@@ -32,7 +32,10 @@ const (
 )
 
 // unauditedMethods change nothing, and are polled or paged. Every other method of Admin is recorded.
-var unauditedMethods = []string{"GetStatus", "ListSnapshots", "ListPolicies", "ListLostTransactions", "FindLostTransactions", "SummarizeLostTransactions", "ListAuditRecords", "RecordCommand"}
+var unauditedMethods = []string{
+	"GetStatus", "SampleLoad", "EstimateUsage",
+	"ListSnapshots", "ListPolicies", "ListLostTransactions", "FindLostTransactions", "SummarizeLostTransactions", "ListAuditRecords", "RecordCommand",
+}
 
 // auditor records administrative commands in the audit log and in the node's log.
 type auditor struct {

@@ -33,6 +33,8 @@ var methodRoles = []struct {
 	{"/plimsoll.v1.KeyValue/", security.RoleRead},
 	{"/plimsoll.v1.Feed/", security.RoleRead},
 	{pb.Admin_GetStatus_FullMethodName, security.RoleMonitor},
+	{pb.Admin_SampleLoad_FullMethodName, security.RoleMonitor},
+	{pb.Admin_EstimateUsage_FullMethodName, security.RoleRead},
 	{pb.Admin_RecordCommand_FullMethodName, security.RoleRead},
 	{pb.Admin_FindLostTransactions_FullMethodName, security.RoleRead},
 	{reflectionMethodPrefix, security.RoleMonitor},
@@ -44,7 +46,7 @@ var methodRoles = []struct {
 var restrictedMethods = []string{
 	pb.KeyValue_Begin_FullMethodName, pb.KeyValue_Get_FullMethodName, pb.KeyValue_Scan_FullMethodName, pb.KeyValue_Commit_FullMethodName,
 	pb.KeyValue_Resolve_FullMethodName, pb.KeyValue_PinSnapshot_FullMethodName, pb.KeyValue_Batch_FullMethodName,
-	pb.Feed_Watch_FullMethodName, pb.Admin_RecordCommand_FullMethodName, pb.Admin_FindLostTransactions_FullMethodName,
+	pb.Feed_Watch_FullMethodName, pb.Admin_RecordCommand_FullMethodName, pb.Admin_FindLostTransactions_FullMethodName, pb.Admin_EstimateUsage_FullMethodName,
 }
 
 func getMethodRole(method string) security.Role {

@@ -187,10 +187,11 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 	}
 	var sink gateway.Sink = b
 	options.EncodedBytes, options.Slots = len(encoded), &b.slots
+	sample := b.frontend.drawSample(request, &options)
 	if reservation != (requestReservation{}) {
 		releasing := &releasingSink{b, reservation}
 		sink, group.reservations = releasing, append(group.reservations, &releasing.reservation)
-	} else if read := b.planBypassRead(request, &options); read != nil {
+	} else if read := b.planBypassRead(request, &options, sample != nil); read != nil {
 		group.reads = append(group.reads, read)
 		return
 	}
@@ -201,13 +202,13 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 			next.Reply(response)
 		})
 	}
-	call := b.frontend.newCall(request, sink, options)
+	call := b.frontend.newCall(request, addSample(sink, sample), options)
 	group.calls, group.byteCount = append(group.calls, call), group.byteCount+call.GetByteCount()+messageOverheadBytes
 }
 
 // planBypassRead returns nil if request needs the gateway, which also enforces the limit on a caller's byte rate.
-func (b *batchStream) planBypassRead(request *pb.Request, options *gateway.CallOptions) *wire.Read {
-	if options.MaxBytesPerSecond != 0 {
+func (b *batchStream) planBypassRead(request *pb.Request, options *gateway.CallOptions, isSampled bool) *wire.Read {
+	if options.MaxBytesPerSecond != 0 || isSampled {
 		return nil
 	}
 	return b.frontend.gateway.Bypass.PlanRead(request, b, options)

@@ -18,6 +18,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
+	"github.com/jinhai-freight/plimsoll/internal/server/loadsample"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
@@ -34,6 +35,8 @@ const (
 
 // frontend connects client requests to the gateway's loop.
 type frontend struct {
+	sampler loadsample.Sampler
+
 	gateway *gateway.Gateway
 	terms   *shard.TermTable
 	relays  *relayStreams
@@ -196,7 +199,7 @@ func (f *frontend) submitRequest(ctx context.Context, request *pb.Request, sink 
 		}
 		defer slots.Release(1)
 	}
-	call := f.newCall(request, sink, options)
+	call := f.newCall(request, addSample(sink, f.drawSample(request, &options)), options)
 	return f.submitCalls(ctx, call.GetByteCount()+messageOverheadBytes, call)
 }
 

@@ -41,7 +41,7 @@ var readOnlyMethods = []string{
 	pb.KeyValue_Begin_FullMethodName, pb.KeyValue_Get_FullMethodName, pb.KeyValue_Scan_FullMethodName,
 	pb.KeyValue_PinSnapshot_FullMethodName, pb.KeyValue_GetTopology_FullMethodName,
 	pb.Admin_GetStatus_FullMethodName, pb.Admin_CollectDigests_FullMethodName, pb.Admin_ListSnapshots_FullMethodName,
-	pb.Admin_FindLostTransactions_FullMethodName, pb.Admin_ListPolicies_FullMethodName,
+	pb.Admin_FindLostTransactions_FullMethodName, pb.Admin_ListPolicies_FullMethodName, pb.Admin_SampleLoad_FullMethodName, pb.Admin_EstimateUsage_FullMethodName,
 	pb.Admin_ListLostTransactions_FullMethodName, pb.Admin_SummarizeLostTransactions_FullMethodName, pb.Admin_ListAuditRecords_FullMethodName,
 }
 

@@ -25,6 +25,7 @@ func (r *replica) SetLeading(leading bool) {
 	if !leading {
 		return
 	}
+	r.rates = rateMeter{startTime: r.env.Now()}
 	if r.state.Mode().Role.IsPrimary() {
 		r.primary = newPrimaryLeader(r.localShard, r.shared, &r.reads)
 		r.leader = &r.primary.leader

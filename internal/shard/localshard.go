@@ -24,6 +24,8 @@ type localShard struct {
 
 	// catalog is the applied catalog row while the replica leads a primary and serves requests.
 	catalog *catalog.Catalog
+	// rates is reset by each new leader.
+	rates rateMeter
 
 	jobs      jobTracker
 	flushTask flushTask

@@ -232,6 +232,7 @@ func (rd *read) fail(failure wire.Failure) {
 
 func (rd *read) finish() {
 	if rd.leader != nil {
+		rd.server.rates.readCount++
 		rd.markUnconfirmedRows()
 	}
 	switch l := rd.leader; {

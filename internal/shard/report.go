@@ -127,6 +127,7 @@ func (r *replica) buildReport() *wire.ShardReport {
 			report.IsStandbyDiskSpaceLow = new(r.primary.shipper.isStandbyDiskSpaceLow)
 		}
 	}
+	r.describeLoad(report)
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters
 	l.lastReport, l.nextReport = report, l.env.Now()+timing.ReportRepeatInterval

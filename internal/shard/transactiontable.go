@@ -61,6 +61,9 @@ func (table *transactionTable) ObserveStatus(id kv.TxnID, status shardstate.Stat
 		}
 		t.inquirers = nil
 	}
+	if status.State == wire.TxnState_TXN_STATE_COMMITTED {
+		table.rates.commitCount++
+	}
 	if status.State != wire.TxnState_TXN_STATE_PREPARED {
 		table.finish(t)
 	} else if t.phase == phaseVoting {

@@ -51,7 +51,7 @@ var (
 		newFixedStep("inspect the routes and firewalls between the nodes that `plimsoll status` names"))
 	checkOverload = newNodeCheck(func(node *pb.NodeStatus) bool { return node.GetAdmission().GetOverloaded() },
 		"throttles requests on node %s for lack of capacity",
-		newFixedStep("look for one hot shard with `plimsoll status --shards`; otherwise lower the load, or run `plimsoll node add ID`"))
+		newFixedStep("look for a hot key, shard or caller with `plimsoll top`; otherwise lower the load, or run `plimsoll node add ID`"))
 	checkBacklogThrottling = newNodeCheck(func(node *pb.NodeStatus) bool { return node.GetAdmission().GetSlowedForStandby() },
 		"throttles writes on node %s because standby shards are behind", func(site *pb.SiteStatus, _ []uint32) string { return getLagStep(site) })
 )

@@ -113,6 +113,7 @@ func newShardStatus(shard int, leader kv.NodeID, report *wire.ShardReport) *pb.S
 		Shard: uint32(shard), Leader: uint32(leader), Term: report.GetTerm(),
 		Voters: report.GetVoters(), Learners: report.GetLearners(), Synchronized: report.GetSynchronized(),
 		CompleteTimestamp: report.GetResolvedTimestamp(), InDoubtCount: report.GetInDoubtCount(),
+		CommitsPerSecond: report.GetCommitsPerSecond(), ReadsPerSecond: report.GetReadsPerSecond(), TableBytes: report.GetTableBytes(),
 	}
 }
 

@@ -3,6 +3,11 @@
 export const findElement = (id) => document.getElementById(id);
 export const formatCount = (value) => Math.round(Number(value)).toLocaleString("en-US");
 
+export function formatBytes(value) {
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(Number(value), 1)) / 3), 4);
+  return `${(Number(value) / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][exponent]}`;
+}
+
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);

@@ -1,6 +1,6 @@
 // Draws the card of one site.
 
-import { createElement, drawText, formatCount } from "./dom.js";
+import { createElement, drawText, formatBytes, formatCount } from "./dom.js";
 
 const formatTimestamp = (value) => `${BigInt(value) >> 16n}.${BigInt(value) & 0xffffn}`;
 const formatNodes = (ids) => ids.join(", ") || "none";
@@ -52,7 +52,22 @@ function drawShardDetails(shard) {
     ["Learners", formatNodes(shard.learners)],
     ["Complete up to", formatTimestamp(shard.complete_timestamp)],
     ["In doubt", shard.in_doubt_count],
+    ["Per second", `${formatCount(shard.commits_per_second)} commits, ${formatCount(shard.reads_per_second)} reads`],
+    ["Tables", formatBytes(shard.table_bytes)],
   ]);
+}
+
+const heatLevelCount = 5;
+
+// The shade of a cell is relative to the highest value of its map. A map of zeros is hidden.
+function drawHeatMap(status, title, getValue, formatValue) {
+  const highest = status.shards.reduce((best, shard) => (getValue(shard) > getValue(best) ? shard : best), status.shards[0]);
+  if (!highest || !getValue(highest)) return createElement("div", { hidden: "" });
+  return createElement("div", { class: "heat-map", "data-measure": title },
+    createElement("p", { class: "label" }, `${title}: at most ${formatValue(getValue(highest))}, on shard ${highest.shard}`),
+    createElement("div", { class: "shards" }, ...status.shards.map((shard) => createElement("span", {
+      class: `heat heat-${Math.ceil(heatLevelCount * getValue(shard) / getValue(highest))}`, title: `Shard ${shard.shard}: ${formatValue(getValue(shard))}`,
+    }))));
 }
 
 function drawNodes({ status, node_states }) {
@@ -90,5 +105,7 @@ export function drawSite(site, selectedShard) {
     createElement("div", { class: `shards${serving ? "" : " not-serving"}` },
       ...status.shards.map((shard) => drawShard(shard, status, shard.shard === selectedShard))),
     drawShardDetails(status.shards[selectedShard]),
+    drawHeatMap(status, "Requests per second", (shard) => shard.commits_per_second + shard.reads_per_second, formatCount),
+    drawHeatMap(status, "Size", (shard) => Number(shard.table_bytes), formatBytes),
     drawNodes(site));
 }
