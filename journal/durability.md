@@ -58,4 +58,6 @@ Together: no promotion loses a commit that was reported as `standby`, and only o
 |---|---|
 | `TestInvoiceNumbersSurviveFailovers`: 16 workers, one node per site, two automatic failovers after 1.5 s of a cut link, and a switchover | Over 730 numbers, without a gap or a repeat |
 | The same run, with a standby 120 ms away, on a machine with a load of 300 | 100 numbers in 1.8 to 2.5 s. A wait under the counter's lock would take at least 12 s. |
+| The same test without the policy | It fails: an acknowledged invoice is missing. |
+| The command line of the previous release, with a standby 120 ms away | A `put` takes 0.22 s under the policy and 0.05 s elsewhere. With the link cut, it reports an unknown outcome, and a `get` of that row is refused. |
 | The simulator, 56 seeds | 3,632 `standby` and 2,883 `primary` acknowledgments, and 10,744 reads of durable rows. 60 revealed commits were lost, all unconfirmed and within open-ended windows. |

@@ -21,6 +21,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Durability says which failures a commit survives.
+type Durability int32
+
+const (
+	// In a request: as the policies of its keys say. In a response: nothing has asked for DURABILITY_STANDBY.
+	Durability_DURABILITY_UNSPECIFIED Durability = 0
+	// Only in responses: the commit has not waited, because the lag limit is lifted or there is no standby.
+	// No automatic failover can lose it, and no promotion that reports a bounded loss.
+	Durability_DURABILITY_PRIMARY Durability = 1
+	// The standby has confirmed the commit, so no promotion can lose it.
+	Durability_DURABILITY_STANDBY Durability = 2
+)
+
+// Enum value maps for Durability.
+var (
+	Durability_name = map[int32]string{
+		0: "DURABILITY_UNSPECIFIED",
+		1: "DURABILITY_PRIMARY",
+		2: "DURABILITY_STANDBY",
+	}
+	Durability_value = map[string]int32{
+		"DURABILITY_UNSPECIFIED": 0,
+		"DURABILITY_PRIMARY":     1,
+		"DURABILITY_STANDBY":     2,
+	}
+)
+
+func (x Durability) Enum() *Durability {
+	p := new(Durability)
+	*p = x
+	return p
+}
+
+func (x Durability) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Durability) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_plimsollv1_kv_proto_enumTypes[0].Descriptor()
+}
+
+func (Durability) Type() protoreflect.EnumType {
+	return &file_api_plimsollv1_kv_proto_enumTypes[0]
+}
+
+func (x Durability) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Durability.Descriptor instead.
+func (Durability) EnumDescriptor() ([]byte, []int) {
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{0}
+}
+
 type SiteRole int32
 
 const (
@@ -58,11 +112,11 @@ func (x SiteRole) String() string {
 }
 
 func (SiteRole) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_plimsollv1_kv_proto_enumTypes[0].Descriptor()
+	return file_api_plimsollv1_kv_proto_enumTypes[1].Descriptor()
 }
 
 func (SiteRole) Type() protoreflect.EnumType {
-	return &file_api_plimsollv1_kv_proto_enumTypes[0]
+	return &file_api_plimsollv1_kv_proto_enumTypes[1]
 }
 
 func (x SiteRole) Number() protoreflect.EnumNumber {
@@ -71,7 +125,7 @@ func (x SiteRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SiteRole.Descriptor instead.
 func (SiteRole) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{0}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{1}
 }
 
 type Mutation_Kind int32
@@ -117,11 +171,11 @@ func (x Mutation_Kind) String() string {
 }
 
 func (Mutation_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_plimsollv1_kv_proto_enumTypes[1].Descriptor()
+	return file_api_plimsollv1_kv_proto_enumTypes[2].Descriptor()
 }
 
 func (Mutation_Kind) Type() protoreflect.EnumType {
-	return &file_api_plimsollv1_kv_proto_enumTypes[1]
+	return &file_api_plimsollv1_kv_proto_enumTypes[2]
 }
 
 func (x Mutation_Kind) Number() protoreflect.EnumNumber {
@@ -173,11 +227,11 @@ func (x Condition_Kind) String() string {
 }
 
 func (Condition_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_plimsollv1_kv_proto_enumTypes[2].Descriptor()
+	return file_api_plimsollv1_kv_proto_enumTypes[3].Descriptor()
 }
 
 func (Condition_Kind) Type() protoreflect.EnumType {
-	return &file_api_plimsollv1_kv_proto_enumTypes[2]
+	return &file_api_plimsollv1_kv_proto_enumTypes[3]
 }
 
 func (x Condition_Kind) Number() protoreflect.EnumNumber {
@@ -273,11 +327,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_plimsollv1_kv_proto_enumTypes[3].Descriptor()
+	return file_api_plimsollv1_kv_proto_enumTypes[4].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_plimsollv1_kv_proto_enumTypes[3]
+	return &file_api_plimsollv1_kv_proto_enumTypes[4]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -638,6 +692,9 @@ type GetRequest struct {
 	// With lock_owner, if read_point has no timestamp: the timestamp and timeline of the transaction's earlier
 	// reads. The response may keep them if none of keys has changed since, which saves two round trips inside the site.
 	PreviousReadPoint *ReadPoint `protobuf:"bytes,21,opt,name=previous_read_point,json=previousReadPoint,proto3" json:"previous_read_point,omitempty"`
+	// A read of keys whose policy is DURABILITY_STANDBY waits until the standby has their last writes. This skips
+	// the wait, so that a transaction holds no lock meanwhile. See GetResponse.has_unconfirmed_rows.
+	DefersStandbyWait bool `protobuf:"varint,15,opt,name=defers_standby_wait,json=defersStandbyWait,proto3" json:"defers_standby_wait,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -768,6 +825,13 @@ func (x *GetRequest) GetPreviousReadPoint() *ReadPoint {
 		return x.PreviousReadPoint
 	}
 	return nil
+}
+
+func (x *GetRequest) GetDefersStandbyWait() bool {
+	if x != nil {
+		return x.DefersStandbyWait
+	}
+	return false
 }
 
 // RelayAddress names the recipient of the copies of a response.
@@ -959,12 +1023,15 @@ type GetResponse struct {
 	LockPriority uint64 `protobuf:"varint,3,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
 	// The answer to a direct read is valid once a majority of voters has had no higher term at some time
 	// after the read began. That holds for leader. BatchRequest.term_probe asks the others. Both are replica IDs.
-	Voters        []uint64     `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Leader        uint64       `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64       `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	Relay         *RelayedCopy `protobuf:"bytes,20,opt,name=relay,proto3" json:"relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voters []uint64     `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Leader uint64       `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term   uint64       `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Relay  *RelayedCopy `protobuf:"bytes,20,opt,name=relay,proto3" json:"relay,omitempty"`
+	// The request has skipped a wait for the standby. Act on the result only after a Commit with DURABILITY_STANDBY,
+	// which needs no keys, but read_point.timeline.
+	HasUnconfirmedRows bool `protobuf:"varint,400,opt,name=has_unconfirmed_rows,json=hasUnconfirmedRows,proto3" json:"has_unconfirmed_rows,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
@@ -1046,6 +1113,13 @@ func (x *GetResponse) GetRelay() *RelayedCopy {
 	return nil
 }
 
+func (x *GetResponse) GetHasUnconfirmedRows() bool {
+	if x != nil {
+		return x.HasUnconfirmedRows
+	}
+	return false
+}
+
 // KeyRange is [start, end). An empty end means no upper bound.
 type KeyRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1118,9 +1192,11 @@ type ScanRequest struct {
 	// As in GetRequest, if the range is on one shard.
 	BindToLeader bool `protobuf:"varint,20,opt,name=bind_to_leader,json=bindToLeader,proto3" json:"bind_to_leader,omitempty"`
 	// Return the rows in descending key order, from the end of the range. It needs deployment version 4.
-	Reverse       bool `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reverse bool `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// As in GetRequest.
+	DefersStandbyWait bool `protobuf:"varint,400,opt,name=defers_standby_wait,json=defersStandbyWait,proto3" json:"defers_standby_wait,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -1184,6 +1260,13 @@ func (x *ScanRequest) GetBindToLeader() bool {
 func (x *ScanRequest) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
+	}
+	return false
+}
+
+func (x *ScanRequest) GetDefersStandbyWait() bool {
+	if x != nil {
+		return x.DefersStandbyWait
 	}
 	return false
 }
@@ -1255,9 +1338,11 @@ type ScanResponse struct {
 	NextKey   []byte     `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	ReadPoint *ReadPoint `protobuf:"bytes,3,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
 	// Echoes ScanRequest.reverse. Check it during a rolling upgrade: an earlier release ignores that field.
-	Reverse       bool `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reverse bool `protobuf:"varint,4,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// As in GetResponse.
+	HasUnconfirmedRows bool `protobuf:"varint,400,opt,name=has_unconfirmed_rows,json=hasUnconfirmedRows,proto3" json:"has_unconfirmed_rows,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
@@ -1314,6 +1399,13 @@ func (x *ScanResponse) GetReadPoint() *ReadPoint {
 func (x *ScanResponse) GetReverse() bool {
 	if x != nil {
 		return x.Reverse
+	}
+	return false
+}
+
+func (x *ScanResponse) GetHasUnconfirmedRows() bool {
+	if x != nil {
+		return x.HasUnconfirmedRows
 	}
 	return false
 }
@@ -1513,7 +1605,11 @@ type CommitRequest struct {
 	// node's look at the request, as UNAUTHENTICATED does. It needs transaction_id, and no Resolve.
 	// The method Commit implies it for a request with transaction_id and without vote_shards. In a Batch,
 	// leaving it out declares that the request is sent for the first time.
-	Repeatable    bool `protobuf:"varint,40,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
+	Repeatable bool `protobuf:"varint,40,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
+	// With DURABILITY_STANDBY, a success or CONDITION_FAILED waits for the standby, unless the lag limit is lifted. So does every
+	// commit that reads, checks or writes a key with that policy. A request without keys waits for all earlier commits.
+	// It needs deployment version 6. Check CommitResponse.durability during a rolling upgrade: an earlier release ignores this field.
+	Durability    Durability `protobuf:"varint,400,opt,name=durability,proto3,enum=plimsoll.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,6 +1714,13 @@ func (x *CommitRequest) GetRepeatable() bool {
 	return false
 }
 
+func (x *CommitRequest) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_DURABILITY_UNSPECIFIED
+}
+
 type CommitResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
@@ -1626,6 +1729,8 @@ type CommitResponse struct {
 	HighestVote uint64 `protobuf:"varint,2,opt,name=highest_vote,json=highestVote,proto3" json:"highest_vote,omitempty"`
 	// The ID that the node has assigned, if the request had none.
 	TransactionId []byte `protobuf:"bytes,3,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// What the commit has got, if the request or a policy has asked for DURABILITY_STANDBY.
+	Durability    Durability `protobuf:"varint,400,opt,name=durability,proto3,enum=plimsoll.v1.Durability" json:"durability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1681,6 +1786,13 @@ func (x *CommitResponse) GetTransactionId() []byte {
 	return nil
 }
 
+func (x *CommitResponse) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_DURABILITY_UNSPECIFIED
+}
+
 type ResolveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The request whose reply was lost, exactly as it was sent, values included.
@@ -1732,8 +1844,10 @@ type ResolveResponse struct {
 	// If false, the transaction did not commit and never will.
 	Committed       bool   `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
 	CommitTimestamp uint64 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in CommitResponse.
+	Durability    Durability `protobuf:"varint,400,opt,name=durability,proto3,enum=plimsoll.v1.Durability" json:"durability,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveResponse) Reset() {
@@ -1778,6 +1892,13 @@ func (x *ResolveResponse) GetCommitTimestamp() uint64 {
 		return x.CommitTimestamp
 	}
 	return 0
+}
+
+func (x *ResolveResponse) GetDurability() Durability {
+	if x != nil {
+		return x.Durability
+	}
+	return Durability_DURABILITY_UNSPECIFIED
 }
 
 type PinSnapshotRequest struct {
@@ -2780,7 +2901,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xcb\x04\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xfb\x04\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2801,7 +2922,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\flock_hold_ms\x18\f \x01(\rR\n" +
 	"lockHoldMs\x12/\n" +
 	"\x05relay\x18\x14 \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\x12F\n" +
-	"\x13previous_read_point\x18\x15 \x01(\v2\x16.plimsoll.v1.ReadPointR\x11previousReadPoint\"6\n" +
+	"\x13previous_read_point\x18\x15 \x01(\v2\x16.plimsoll.v1.ReadPointR\x11previousReadPoint\x12.\n" +
+	"\x13defers_standby_wait\x18\x0f \x01(\bR\x11defersStandbyWait\"6\n" +
 	"\fRelayAddress\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"I\n" +
@@ -2812,7 +2934,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x89\x02\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xbc\x02\n" +
 	"\vGetResponse\x12*\n" +
 	"\x06values\x18\x01 \x03(\v2\x12.plimsoll.v1.ValueR\x06values\x125\n" +
 	"\n" +
@@ -2821,29 +2943,32 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12.\n" +
-	"\x05relay\x18\x14 \x01(\v2\x18.plimsoll.v1.RelayedCopyR\x05relay\"W\n" +
+	"\x05relay\x18\x14 \x01(\v2\x18.plimsoll.v1.RelayedCopyR\x05relay\x121\n" +
+	"\x14has_unconfirmed_rows\x18\x90\x03 \x01(\bR\x12hasUnconfirmedRows\"W\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x19\n" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"\xc7\x01\n" +
+	"\x06_shard\"\xf8\x01\n" +
 	"\vScanRequest\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.plimsoll.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x125\n" +
 	"\n" +
 	"read_point\x18\x03 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12$\n" +
 	"\x0ebind_to_leader\x18\x14 \x01(\bR\fbindToLeader\x12\x18\n" +
-	"\areverse\x18\x04 \x01(\bR\areverse\"G\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\x12/\n" +
+	"\x13defers_standby_wait\x18\x90\x03 \x01(\bR\x11defersStandbyWait\"G\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa0\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd3\x01\n" +
 	"\fScanResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x125\n" +
 	"\n" +
 	"read_point\x18\x03 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12\x18\n" +
-	"\areverse\x18\x04 \x01(\bR\areverse\"\xcb\x02\n" +
+	"\areverse\x18\x04 \x01(\bR\areverse\x121\n" +
+	"\x14has_unconfirmed_rows\x18\x90\x03 \x01(\bR\x12hasUnconfirmedRows\"\xcb\x02\n" +
 	"\bMutation\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.Mutation.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
@@ -2874,7 +2999,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aPRESENT\x10\x02\x12\x10\n" +
 	"\fVALUE_EQUALS\x10\x03\x12\x12\n" +
-	"\x0eVERSION_EQUALS\x10\x04\"\xab\x03\n" +
+	"\x0eVERSION_EQUALS\x10\x04\"\xe5\x03\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x125\n" +
 	"\n" +
@@ -2893,16 +3018,25 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"voteShards\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18( \x01(\bR\n" +
-	"repeatable\"\x85\x01\n" +
+	"repeatable\x128\n" +
+	"\n" +
+	"durability\x18\x90\x03 \x01(\x0e2\x17.plimsoll.v1.DurabilityR\n" +
+	"durability\"\xbf\x01\n" +
 	"\x0eCommitResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12!\n" +
 	"\fhighest_vote\x18\x02 \x01(\x04R\vhighestVote\x12%\n" +
-	"\x0etransaction_id\x18\x03 \x01(\fR\rtransactionId\"F\n" +
+	"\x0etransaction_id\x18\x03 \x01(\fR\rtransactionId\x128\n" +
+	"\n" +
+	"durability\x18\x90\x03 \x01(\x0e2\x17.plimsoll.v1.DurabilityR\n" +
+	"durability\"F\n" +
 	"\x0eResolveRequest\x124\n" +
-	"\arequest\x18\x01 \x01(\v2\x1a.plimsoll.v1.CommitRequestR\arequest\"Z\n" +
+	"\arequest\x18\x01 \x01(\v2\x1a.plimsoll.v1.CommitRequestR\arequest\"\x94\x01\n" +
 	"\x0fResolveResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\xda\x01\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x128\n" +
+	"\n" +
+	"durability\x18\x90\x03 \x01(\x0e2\x17.plimsoll.v1.DurabilityR\n" +
+	"durability\"\xda\x01\n" +
 	"\x12PinSnapshotRequest\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12\x15\n" +
@@ -3006,7 +3140,12 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\fReplicaTerms\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\x04R\x05terms*K\n" +
+	"\x05terms\x18\x02 \x03(\x04R\x05terms*X\n" +
+	"\n" +
+	"Durability\x12\x1a\n" +
+	"\x16DURABILITY_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12DURABILITY_PRIMARY\x10\x01\x12\x16\n" +
+	"\x12DURABILITY_STANDBY\x10\x02*K\n" +
 	"\bSiteRole\x12\x19\n" +
 	"\x15SITE_ROLE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPRIMARY\x10\x01\x12\v\n" +
@@ -3035,111 +3174,115 @@ func file_api_plimsollv1_kv_proto_rawDescGZIP() []byte {
 	return file_api_plimsollv1_kv_proto_rawDescData
 }
 
-var file_api_plimsollv1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_plimsollv1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_plimsollv1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_plimsollv1_kv_proto_goTypes = []any{
-	(SiteRole)(0),               // 0: plimsoll.v1.SiteRole
-	(Mutation_Kind)(0),          // 1: plimsoll.v1.Mutation.Kind
-	(Condition_Kind)(0),         // 2: plimsoll.v1.Condition.Kind
-	(Error_Code)(0),             // 3: plimsoll.v1.Error.Code
-	(*ReadPoint)(nil),           // 4: plimsoll.v1.ReadPoint
-	(*LeaderBinding)(nil),       // 5: plimsoll.v1.LeaderBinding
-	(*BeginRequest)(nil),        // 6: plimsoll.v1.BeginRequest
-	(*BeginResponse)(nil),       // 7: plimsoll.v1.BeginResponse
-	(*GetRequest)(nil),          // 8: plimsoll.v1.GetRequest
-	(*RelayAddress)(nil),        // 9: plimsoll.v1.RelayAddress
-	(*RelayedCopy)(nil),         // 10: plimsoll.v1.RelayedCopy
-	(*Value)(nil),               // 11: plimsoll.v1.Value
-	(*GetResponse)(nil),         // 12: plimsoll.v1.GetResponse
-	(*KeyRange)(nil),            // 13: plimsoll.v1.KeyRange
-	(*ScanRequest)(nil),         // 14: plimsoll.v1.ScanRequest
-	(*Row)(nil),                 // 15: plimsoll.v1.Row
-	(*ScanResponse)(nil),        // 16: plimsoll.v1.ScanResponse
-	(*Mutation)(nil),            // 17: plimsoll.v1.Mutation
-	(*Condition)(nil),           // 18: plimsoll.v1.Condition
-	(*CommitRequest)(nil),       // 19: plimsoll.v1.CommitRequest
-	(*CommitResponse)(nil),      // 20: plimsoll.v1.CommitResponse
-	(*ResolveRequest)(nil),      // 21: plimsoll.v1.ResolveRequest
-	(*ResolveResponse)(nil),     // 22: plimsoll.v1.ResolveResponse
-	(*PinSnapshotRequest)(nil),  // 23: plimsoll.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil), // 24: plimsoll.v1.PinSnapshotResponse
-	(*GetTopologyRequest)(nil),  // 25: plimsoll.v1.GetTopologyRequest
-	(*NodeAddress)(nil),         // 26: plimsoll.v1.NodeAddress
-	(*GetTopologyResponse)(nil), // 27: plimsoll.v1.GetTopologyResponse
-	(*Error)(nil),               // 28: plimsoll.v1.Error
-	(*Request)(nil),             // 29: plimsoll.v1.Request
-	(*Response)(nil),            // 30: plimsoll.v1.Response
-	(*BatchRequest)(nil),        // 31: plimsoll.v1.BatchRequest
-	(*BatchResponse)(nil),       // 32: plimsoll.v1.BatchResponse
-	(*ReplicaTerms)(nil),        // 33: plimsoll.v1.ReplicaTerms
+	(Durability)(0),             // 0: plimsoll.v1.Durability
+	(SiteRole)(0),               // 1: plimsoll.v1.SiteRole
+	(Mutation_Kind)(0),          // 2: plimsoll.v1.Mutation.Kind
+	(Condition_Kind)(0),         // 3: plimsoll.v1.Condition.Kind
+	(Error_Code)(0),             // 4: plimsoll.v1.Error.Code
+	(*ReadPoint)(nil),           // 5: plimsoll.v1.ReadPoint
+	(*LeaderBinding)(nil),       // 6: plimsoll.v1.LeaderBinding
+	(*BeginRequest)(nil),        // 7: plimsoll.v1.BeginRequest
+	(*BeginResponse)(nil),       // 8: plimsoll.v1.BeginResponse
+	(*GetRequest)(nil),          // 9: plimsoll.v1.GetRequest
+	(*RelayAddress)(nil),        // 10: plimsoll.v1.RelayAddress
+	(*RelayedCopy)(nil),         // 11: plimsoll.v1.RelayedCopy
+	(*Value)(nil),               // 12: plimsoll.v1.Value
+	(*GetResponse)(nil),         // 13: plimsoll.v1.GetResponse
+	(*KeyRange)(nil),            // 14: plimsoll.v1.KeyRange
+	(*ScanRequest)(nil),         // 15: plimsoll.v1.ScanRequest
+	(*Row)(nil),                 // 16: plimsoll.v1.Row
+	(*ScanResponse)(nil),        // 17: plimsoll.v1.ScanResponse
+	(*Mutation)(nil),            // 18: plimsoll.v1.Mutation
+	(*Condition)(nil),           // 19: plimsoll.v1.Condition
+	(*CommitRequest)(nil),       // 20: plimsoll.v1.CommitRequest
+	(*CommitResponse)(nil),      // 21: plimsoll.v1.CommitResponse
+	(*ResolveRequest)(nil),      // 22: plimsoll.v1.ResolveRequest
+	(*ResolveResponse)(nil),     // 23: plimsoll.v1.ResolveResponse
+	(*PinSnapshotRequest)(nil),  // 24: plimsoll.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil), // 25: plimsoll.v1.PinSnapshotResponse
+	(*GetTopologyRequest)(nil),  // 26: plimsoll.v1.GetTopologyRequest
+	(*NodeAddress)(nil),         // 27: plimsoll.v1.NodeAddress
+	(*GetTopologyResponse)(nil), // 28: plimsoll.v1.GetTopologyResponse
+	(*Error)(nil),               // 29: plimsoll.v1.Error
+	(*Request)(nil),             // 30: plimsoll.v1.Request
+	(*Response)(nil),            // 31: plimsoll.v1.Response
+	(*BatchRequest)(nil),        // 32: plimsoll.v1.BatchRequest
+	(*BatchResponse)(nil),       // 33: plimsoll.v1.BatchResponse
+	(*ReplicaTerms)(nil),        // 34: plimsoll.v1.ReplicaTerms
 }
 var file_api_plimsollv1_kv_proto_depIdxs = []int32{
-	5,  // 0: plimsoll.v1.ReadPoint.binding:type_name -> plimsoll.v1.LeaderBinding
-	4,  // 1: plimsoll.v1.BeginRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 2: plimsoll.v1.BeginResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 3: plimsoll.v1.GetRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	13, // 4: plimsoll.v1.GetRequest.lock_ranges:type_name -> plimsoll.v1.KeyRange
-	9,  // 5: plimsoll.v1.GetRequest.relay:type_name -> plimsoll.v1.RelayAddress
-	4,  // 6: plimsoll.v1.GetRequest.previous_read_point:type_name -> plimsoll.v1.ReadPoint
-	11, // 7: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
-	4,  // 8: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	10, // 9: plimsoll.v1.GetResponse.relay:type_name -> plimsoll.v1.RelayedCopy
-	13, // 10: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
-	4,  // 11: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	15, // 12: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
-	4,  // 13: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	1,  // 14: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
-	13, // 15: plimsoll.v1.Mutation.range:type_name -> plimsoll.v1.KeyRange
-	2,  // 16: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
-	4,  // 17: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	13, // 18: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
-	18, // 19: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
-	17, // 20: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
-	19, // 21: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
-	4,  // 22: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 23: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	0,  // 24: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
-	26, // 25: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
-	3,  // 26: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
-	6,  // 27: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
-	8,  // 28: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
-	14, // 29: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
-	19, // 30: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
-	21, // 31: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
-	23, // 32: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
-	25, // 33: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
-	7,  // 34: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
-	12, // 35: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
-	16, // 36: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
-	20, // 37: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
-	22, // 38: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
-	24, // 39: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
-	27, // 40: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
-	28, // 41: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
-	29, // 42: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
-	30, // 43: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
-	33, // 44: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
-	6,  // 45: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
-	8,  // 46: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
-	14, // 47: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
-	19, // 48: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
-	21, // 49: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
-	23, // 50: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
-	25, // 51: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
-	31, // 52: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
-	7,  // 53: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
-	12, // 54: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
-	16, // 55: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
-	20, // 56: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
-	22, // 57: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
-	24, // 58: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
-	27, // 59: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
-	32, // 60: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
-	53, // [53:61] is the sub-list for method output_type
-	45, // [45:53] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	6,  // 0: plimsoll.v1.ReadPoint.binding:type_name -> plimsoll.v1.LeaderBinding
+	5,  // 1: plimsoll.v1.BeginRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	5,  // 2: plimsoll.v1.BeginResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	5,  // 3: plimsoll.v1.GetRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	14, // 4: plimsoll.v1.GetRequest.lock_ranges:type_name -> plimsoll.v1.KeyRange
+	10, // 5: plimsoll.v1.GetRequest.relay:type_name -> plimsoll.v1.RelayAddress
+	5,  // 6: plimsoll.v1.GetRequest.previous_read_point:type_name -> plimsoll.v1.ReadPoint
+	12, // 7: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
+	5,  // 8: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	11, // 9: plimsoll.v1.GetResponse.relay:type_name -> plimsoll.v1.RelayedCopy
+	14, // 10: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
+	5,  // 11: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	16, // 12: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
+	5,  // 13: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	2,  // 14: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
+	14, // 15: plimsoll.v1.Mutation.range:type_name -> plimsoll.v1.KeyRange
+	3,  // 16: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
+	5,  // 17: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	14, // 18: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
+	19, // 19: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
+	18, // 20: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
+	0,  // 21: plimsoll.v1.CommitRequest.durability:type_name -> plimsoll.v1.Durability
+	0,  // 22: plimsoll.v1.CommitResponse.durability:type_name -> plimsoll.v1.Durability
+	20, // 23: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
+	0,  // 24: plimsoll.v1.ResolveResponse.durability:type_name -> plimsoll.v1.Durability
+	5,  // 25: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	5,  // 26: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	1,  // 27: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
+	27, // 28: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
+	4,  // 29: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
+	7,  // 30: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
+	9,  // 31: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
+	15, // 32: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
+	20, // 33: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
+	22, // 34: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
+	24, // 35: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
+	26, // 36: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
+	8,  // 37: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
+	13, // 38: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
+	17, // 39: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
+	21, // 40: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
+	23, // 41: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
+	25, // 42: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
+	28, // 43: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
+	29, // 44: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
+	30, // 45: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
+	31, // 46: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
+	34, // 47: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
+	7,  // 48: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
+	9,  // 49: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
+	15, // 50: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
+	20, // 51: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
+	22, // 52: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
+	24, // 53: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
+	26, // 54: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
+	32, // 55: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
+	8,  // 56: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
+	13, // 57: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
+	17, // 58: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
+	21, // 59: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
+	23, // 60: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
+	25, // 61: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
+	28, // 62: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
+	33, // 63: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
+	56, // [56:64] is the sub-list for method output_type
+	48, // [48:56] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_kv_proto_init() }
@@ -3154,7 +3297,7 @@ func file_api_plimsollv1_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_kv_proto_rawDesc), len(file_api_plimsollv1_kv_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,

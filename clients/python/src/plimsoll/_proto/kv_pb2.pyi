@@ -7,12 +7,21 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class Durability(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    DURABILITY_UNSPECIFIED: _ClassVar[Durability]
+    DURABILITY_PRIMARY: _ClassVar[Durability]
+    DURABILITY_STANDBY: _ClassVar[Durability]
+
 class SiteRole(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     SITE_ROLE_UNSPECIFIED: _ClassVar[SiteRole]
     PRIMARY: _ClassVar[SiteRole]
     STANDBY: _ClassVar[SiteRole]
     FENCED: _ClassVar[SiteRole]
+DURABILITY_UNSPECIFIED: Durability
+DURABILITY_PRIMARY: Durability
+DURABILITY_STANDBY: Durability
 SITE_ROLE_UNSPECIFIED: SiteRole
 PRIMARY: SiteRole
 STANDBY: SiteRole
@@ -71,7 +80,7 @@ class BeginResponse(_message.Message):
     def __init__(self, read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., transaction_id: _Optional[bytes] = ...) -> None: ...
 
 class GetRequest(_message.Message):
-    __slots__ = ("keys", "read_point", "lock_owner", "unlock", "unlocked_key_count", "lock_priority", "bind_to_leader", "read_pending_writes", "max_lock_wait_ms", "direct", "lock_ranges", "lock_hold_ms", "relay", "previous_read_point")
+    __slots__ = ("keys", "read_point", "lock_owner", "unlock", "unlocked_key_count", "lock_priority", "bind_to_leader", "read_pending_writes", "max_lock_wait_ms", "direct", "lock_ranges", "lock_hold_ms", "relay", "previous_read_point", "defers_standby_wait")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     READ_POINT_FIELD_NUMBER: _ClassVar[int]
     LOCK_OWNER_FIELD_NUMBER: _ClassVar[int]
@@ -86,6 +95,7 @@ class GetRequest(_message.Message):
     LOCK_HOLD_MS_FIELD_NUMBER: _ClassVar[int]
     RELAY_FIELD_NUMBER: _ClassVar[int]
     PREVIOUS_READ_POINT_FIELD_NUMBER: _ClassVar[int]
+    DEFERS_STANDBY_WAIT_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedScalarFieldContainer[bytes]
     read_point: ReadPoint
     lock_owner: int
@@ -100,7 +110,8 @@ class GetRequest(_message.Message):
     lock_hold_ms: int
     relay: RelayAddress
     previous_read_point: ReadPoint
-    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., lock_owner: _Optional[int] = ..., unlock: _Optional[bool] = ..., unlocked_key_count: _Optional[int] = ..., lock_priority: _Optional[int] = ..., bind_to_leader: _Optional[bool] = ..., read_pending_writes: _Optional[bool] = ..., max_lock_wait_ms: _Optional[int] = ..., direct: _Optional[bool] = ..., lock_ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lock_hold_ms: _Optional[int] = ..., relay: _Optional[_Union[RelayAddress, _Mapping]] = ..., previous_read_point: _Optional[_Union[ReadPoint, _Mapping]] = ...) -> None: ...
+    defers_standby_wait: bool
+    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., lock_owner: _Optional[int] = ..., unlock: _Optional[bool] = ..., unlocked_key_count: _Optional[int] = ..., lock_priority: _Optional[int] = ..., bind_to_leader: _Optional[bool] = ..., read_pending_writes: _Optional[bool] = ..., max_lock_wait_ms: _Optional[int] = ..., direct: _Optional[bool] = ..., lock_ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., lock_hold_ms: _Optional[int] = ..., relay: _Optional[_Union[RelayAddress, _Mapping]] = ..., previous_read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., defers_standby_wait: _Optional[bool] = ...) -> None: ...
 
 class RelayAddress(_message.Message):
     __slots__ = ("client", "id")
@@ -131,7 +142,7 @@ class Value(_message.Message):
     def __init__(self, found: _Optional[bool] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ...) -> None: ...
 
 class GetResponse(_message.Message):
-    __slots__ = ("values", "read_point", "lock_priority", "voters", "leader", "term", "relay")
+    __slots__ = ("values", "read_point", "lock_priority", "voters", "leader", "term", "relay", "has_unconfirmed_rows")
     VALUES_FIELD_NUMBER: _ClassVar[int]
     READ_POINT_FIELD_NUMBER: _ClassVar[int]
     LOCK_PRIORITY_FIELD_NUMBER: _ClassVar[int]
@@ -139,6 +150,7 @@ class GetResponse(_message.Message):
     LEADER_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     RELAY_FIELD_NUMBER: _ClassVar[int]
+    HAS_UNCONFIRMED_ROWS_FIELD_NUMBER: _ClassVar[int]
     values: _containers.RepeatedCompositeFieldContainer[Value]
     read_point: ReadPoint
     lock_priority: int
@@ -146,7 +158,8 @@ class GetResponse(_message.Message):
     leader: int
     term: int
     relay: RelayedCopy
-    def __init__(self, values: _Optional[_Iterable[_Union[Value, _Mapping]]] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., lock_priority: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., leader: _Optional[int] = ..., term: _Optional[int] = ..., relay: _Optional[_Union[RelayedCopy, _Mapping]] = ...) -> None: ...
+    has_unconfirmed_rows: bool
+    def __init__(self, values: _Optional[_Iterable[_Union[Value, _Mapping]]] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., lock_priority: _Optional[int] = ..., voters: _Optional[_Iterable[int]] = ..., leader: _Optional[int] = ..., term: _Optional[int] = ..., relay: _Optional[_Union[RelayedCopy, _Mapping]] = ..., has_unconfirmed_rows: _Optional[bool] = ...) -> None: ...
 
 class KeyRange(_message.Message):
     __slots__ = ("start", "end", "shard")
@@ -159,18 +172,20 @@ class KeyRange(_message.Message):
     def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., shard: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("range", "limit", "read_point", "bind_to_leader", "reverse")
+    __slots__ = ("range", "limit", "read_point", "bind_to_leader", "reverse", "defers_standby_wait")
     RANGE_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     READ_POINT_FIELD_NUMBER: _ClassVar[int]
     BIND_TO_LEADER_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
+    DEFERS_STANDBY_WAIT_FIELD_NUMBER: _ClassVar[int]
     range: KeyRange
     limit: int
     read_point: ReadPoint
     bind_to_leader: bool
     reverse: bool
-    def __init__(self, range: _Optional[_Union[KeyRange, _Mapping]] = ..., limit: _Optional[int] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., bind_to_leader: _Optional[bool] = ..., reverse: _Optional[bool] = ...) -> None: ...
+    defers_standby_wait: bool
+    def __init__(self, range: _Optional[_Union[KeyRange, _Mapping]] = ..., limit: _Optional[int] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., bind_to_leader: _Optional[bool] = ..., reverse: _Optional[bool] = ..., defers_standby_wait: _Optional[bool] = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("key", "value", "version")
@@ -183,16 +198,18 @@ class Row(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ("rows", "next_key", "read_point", "reverse")
+    __slots__ = ("rows", "next_key", "read_point", "reverse", "has_unconfirmed_rows")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     NEXT_KEY_FIELD_NUMBER: _ClassVar[int]
     READ_POINT_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
+    HAS_UNCONFIRMED_ROWS_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     next_key: bytes
     read_point: ReadPoint
     reverse: bool
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_key: _Optional[bytes] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., reverse: _Optional[bool] = ...) -> None: ...
+    has_unconfirmed_rows: bool
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_key: _Optional[bytes] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., reverse: _Optional[bool] = ..., has_unconfirmed_rows: _Optional[bool] = ...) -> None: ...
 
 class Mutation(_message.Message):
     __slots__ = ("kind", "key", "value", "amount", "minimum", "maximum", "range")
@@ -249,7 +266,7 @@ class Condition(_message.Message):
     def __init__(self, kind: _Optional[_Union[Condition.Kind, str]] = ..., key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., version: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("transaction_id", "read_point", "read_keys", "read_ranges", "conditions", "mutations", "priority", "lock_owner", "vote_shards", "repeatable")
+    __slots__ = ("transaction_id", "read_point", "read_keys", "read_ranges", "conditions", "mutations", "priority", "lock_owner", "vote_shards", "repeatable", "durability")
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     READ_POINT_FIELD_NUMBER: _ClassVar[int]
     READ_KEYS_FIELD_NUMBER: _ClassVar[int]
@@ -260,6 +277,7 @@ class CommitRequest(_message.Message):
     LOCK_OWNER_FIELD_NUMBER: _ClassVar[int]
     VOTE_SHARDS_FIELD_NUMBER: _ClassVar[int]
     REPEATABLE_FIELD_NUMBER: _ClassVar[int]
+    DURABILITY_FIELD_NUMBER: _ClassVar[int]
     transaction_id: bytes
     read_point: ReadPoint
     read_keys: _containers.RepeatedScalarFieldContainer[bytes]
@@ -270,17 +288,20 @@ class CommitRequest(_message.Message):
     lock_owner: int
     vote_shards: _containers.RepeatedScalarFieldContainer[int]
     repeatable: bool
-    def __init__(self, transaction_id: _Optional[bytes] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., priority: _Optional[int] = ..., lock_owner: _Optional[int] = ..., vote_shards: _Optional[_Iterable[int]] = ..., repeatable: _Optional[bool] = ...) -> None: ...
+    durability: Durability
+    def __init__(self, transaction_id: _Optional[bytes] = ..., read_point: _Optional[_Union[ReadPoint, _Mapping]] = ..., read_keys: _Optional[_Iterable[bytes]] = ..., read_ranges: _Optional[_Iterable[_Union[KeyRange, _Mapping]]] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., priority: _Optional[int] = ..., lock_owner: _Optional[int] = ..., vote_shards: _Optional[_Iterable[int]] = ..., repeatable: _Optional[bool] = ..., durability: _Optional[_Union[Durability, str]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
-    __slots__ = ("commit_timestamp", "highest_vote", "transaction_id")
+    __slots__ = ("commit_timestamp", "highest_vote", "transaction_id", "durability")
     COMMIT_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     HIGHEST_VOTE_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    DURABILITY_FIELD_NUMBER: _ClassVar[int]
     commit_timestamp: int
     highest_vote: int
     transaction_id: bytes
-    def __init__(self, commit_timestamp: _Optional[int] = ..., highest_vote: _Optional[int] = ..., transaction_id: _Optional[bytes] = ...) -> None: ...
+    durability: Durability
+    def __init__(self, commit_timestamp: _Optional[int] = ..., highest_vote: _Optional[int] = ..., transaction_id: _Optional[bytes] = ..., durability: _Optional[_Union[Durability, str]] = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
     __slots__ = ("request",)
@@ -289,12 +310,14 @@ class ResolveRequest(_message.Message):
     def __init__(self, request: _Optional[_Union[CommitRequest, _Mapping]] = ...) -> None: ...
 
 class ResolveResponse(_message.Message):
-    __slots__ = ("committed", "commit_timestamp")
+    __slots__ = ("committed", "commit_timestamp", "durability")
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
     COMMIT_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    DURABILITY_FIELD_NUMBER: _ClassVar[int]
     committed: bool
     commit_timestamp: int
-    def __init__(self, committed: _Optional[bool] = ..., commit_timestamp: _Optional[int] = ...) -> None: ...
+    durability: Durability
+    def __init__(self, committed: _Optional[bool] = ..., commit_timestamp: _Optional[int] = ..., durability: _Optional[_Union[Durability, str]] = ...) -> None: ...
 
 class PinSnapshotRequest(_message.Message):
     __slots__ = ("read_point", "ttl_ms", "label", "holder", "holder_is_admin", "unconfirmed")
