@@ -66,7 +66,7 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 	standby := site.GetStandby()
 	if site.GetRole() == plimsollv1.SiteRole_PRIMARY {
 		writeField("Watermark", "%v, %d prepares in doubt", kv.Timestamp(site.GetWatermark()), inDoubtCount)
-		writeField("Standby lag", "%s", describeLag(site))
+		writeField("Standby lag", "%s", health.DescribeLag(site))
 	}
 	if unpromotable := health.DescribeUnpromotableTime(site); unpromotable != "" {
 		writeField("Promotion", "%s", unpromotable)
@@ -104,28 +104,6 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus, availability str
 			writeField("Procedure", "%s: %s", name, procedure.GetMessage())
 		}
 	}
-}
-
-func describeLag(site *plimsollv1.SiteStatus) string {
-	standby := site.GetStandby()
-	if reason := standby.GetLimitLiftedReason(); reason != "" {
-		return "not limited: " + reason
-	}
-	if !health.KnowsSiteFigures(site) {
-		return fmt.Sprintf("unknown to node %d", site.GetNodeId())
-	}
-	lag := time.Duration(standby.GetLagMs()) * time.Millisecond
-	text := fmt.Sprintf("%v (limit %v)", lag, time.Duration(standby.GetLagLimitMs())*time.Millisecond)
-	if standby.GetAutoSuspensionEnabled() {
-		text += ", suspended automatically if the standby is lost"
-	}
-	if standby.GetWritesRefused() {
-		text += ", writes are refused"
-	}
-	if standby.GetReadsRefused() {
-		text += ", new reads are refused"
-	}
-	return text
 }
 
 func (s *deploymentStatus) writeNodes(w io.Writer, site *plimsollv1.SiteStatus) {

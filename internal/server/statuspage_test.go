@@ -131,6 +131,9 @@ func TestStatusPageSignIn(t *testing.T) {
 	}`)))
 	p.waitForText("Site " + markup)
 	p.waitForElementCount("#injected", 0)
+
+	requireSuccess(t, chromedp.Do(p.browser, chromedp.Click("#sign-out")))
+	p.waitForText("Sign in to see the status")
 }
 
 func TestStatusPageShowsNodeFaults(t *testing.T) {
@@ -209,7 +212,7 @@ func TestStatusPageFollowsAFailover(t *testing.T) {
 	p.waitForText(`site east is running the procedure rejoin: \w`, `Procedure\s+rejoin running`)
 	requireSuccess(t, p.SetFaults(t.Context(), faults.Set{}, 1, 2))
 	requireSuccess(t, <-rejoinResult)
-	p.waitForText("Warning: site west has 1 pending entries", "plimsoll reconcile list", `Pending entries\s+1`, `Standby lag\s+\d`)
+	p.waitForText("Warning: site west has 1 pending entry", "plimsoll reconcile list", `Pending entries\s+1`, `Standby lag\s+\d`, `Lag\s+\S+ \(limit 8s\)`)
 	p.saveScreenshot("rejoined")
 	p.mustRunCommand("reconcile", "apply", "--all", "--include-inserts")
 	p.waitForText("No problems")

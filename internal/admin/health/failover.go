@@ -70,7 +70,10 @@ func explainSilentLink(finding Finding, site *pb.SiteStatus, sites []*pb.SiteSta
 			finding.Message = strings.Replace(finding.Message, "with site "+other.GetSite(),
 				fmt.Sprintf("with site %s, where node %d knows no control leader", other.GetSite(), other.GetNodeId()), 1)
 			// A primary's step already starts with the other site's nodes.
-			if !isPrimary(site) {
+			if !isPrimary(site) && site.GetAutoFailover().GetArmed() {
+				finding.NextStep = fmt.Sprintf("bring back a majority of the nodes of site %s; this site does not take over by itself while the witness hears node %d, "+
+					"so if the other nodes are lost, run `plimsoll promote --dry-run --site %s`", other.GetSite(), other.GetNodeId(), site.GetSite())
+			} else if !isPrimary(site) {
 				finding.NextStep = fmt.Sprintf("bring back a majority of the nodes of site %s; if they are running, %s", other.GetSite(), finding.NextStep)
 			}
 		}
@@ -110,8 +113,13 @@ func checkPendingEntries(site *pb.SiteStatus) (predicate, nextStep string) {
 	if site.GetPendingLostTransactionCount() == 0 {
 		return "", ""
 	}
-	return fmt.Sprintf("has %d pending entries in the reconciliation log", site.GetPendingLostTransactionCount()),
-		"review them with `plimsoll reconcile list`, then apply or dismiss each"
+	if predicate = "has 1 pending entry in the reconciliation log"; site.GetPendingLostTransactionCount() > 1 {
+		predicate = fmt.Sprintf("has %d pending entries in the reconciliation log", site.GetPendingLostTransactionCount())
+	}
+	if AwaitsLostCommits(site) {
+		predicate += " so far, and the rejoin of the old primary may add more"
+	}
+	return predicate, "review them with `plimsoll reconcile list`, then apply or dismiss each"
 }
 
 func checkUnmergedBatches(site *pb.SiteStatus) (predicate, nextStep string) {

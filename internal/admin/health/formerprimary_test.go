@@ -17,5 +17,27 @@ func TestFormerPrimaryWithoutControlLeaderIsToldToRecover(t *testing.T) {
 		findings := CheckDeployment([]*pb.SiteStatus{former, promoted})
 		index := slices.IndexFunc(findings, func(finding Finding) bool { return finding.Name == "no_control_leader" })
 		require.Regexp(t, "node recover.*rejoin", findings[index].NextStep, role)
+		for _, finding := range findings {
+			require.NotEqual(t, twoPrimariesStep, finding.NextStep, finding.Message)
+		}
 	}
+}
+
+func TestArmedStandbyIsToldToPromoteBesideSurvivingPrimaryNode(t *testing.T) {
+	standby := newHealthySite("west", pb.SiteRole_STANDBY)
+	standby.LinkSilent, standby.AutoFailover = true, &pb.AutoFailoverStatus{Armed: true}
+	findings := CheckDeployment([]*pb.SiteStatus{newChangedPrimary(isolateNode), standby})
+	index := slices.IndexFunc(findings, func(finding Finding) bool { return finding.Name == "link_silent" })
+	require.Regexp(t, "does not take over by itself.*promote --dry-run --site west", findings[index].NextStep)
+}
+
+func TestPendingEntryCountIsPartialUntilRejoin(t *testing.T) {
+	site := newHealthySite("west", pb.SiteRole_PRIMARY)
+	site.PendingLostTransactionCount, site.Standby = 3, &pb.StandbyStatus{}
+	site.SiteProcedure = &pb.Procedure{LossWindow: &pb.LossWindow{Bound: pb.LossWindow_LAG_LIMIT}}
+	predicate, _ := checkPendingEntries(site)
+	require.Contains(t, predicate, "3 pending entries in the reconciliation log so far")
+	site.Standby.VisibleCut = 1
+	predicate, _ = checkPendingEntries(site)
+	require.NotContains(t, predicate, "so far")
 }

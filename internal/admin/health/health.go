@@ -83,7 +83,7 @@ func CheckDeployment(sites []*pb.SiteStatus) []Finding {
 				finding.NextStep = formerPrimaryMajorityStep
 			} else if isReplacedPrimary(site, sites) {
 				// Whatever lets the site accept more writes adds to the lost commits.
-				finding.NextStep = twoPrimariesStep
+				finding.NextStep = chooseTwoPrimariesStep(sites)
 			}
 			if primary := findServingPrimary(site, sites); primary != nil {
 				finding = removeTakeoverAdvice(finding, primary)

@@ -102,7 +102,17 @@ func checkPrimaryCount(sites []*pb.SiteStatus) (message, nextStep string) {
 	if len(sites) < 2 || sites[0].GetRole() != pb.SiteRole_PRIMARY || sites[1].GetRole() != pb.SiteRole_PRIMARY {
 		return "", ""
 	}
-	return fmt.Sprintf("sites %s and %s both report the primary role", sites[0].GetSite(), sites[1].GetSite()), twoPrimariesStep
+	return fmt.Sprintf("sites %s and %s both report the primary role", sites[0].GetSite(), sites[1].GetSite()), chooseTwoPrimariesStep(sites)
+}
+
+// chooseTwoPrimariesStep considers that a primary cannot fence itself without a control leader.
+func chooseTwoPrimariesStep(sites []*pb.SiteStatus) string {
+	for _, site := range sites {
+		if isReplacedPrimary(site, sites) && site.GetControlLeader() == 0 {
+			return formerPrimaryMajorityStep
+		}
+	}
+	return twoPrimariesStep
 }
 
 // checkStandbyCount leaves two sites that were initialized as standbys to the rule for OtherSiteConflict.

@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
@@ -82,6 +83,36 @@ func IsFromNonMember(site *pb.SiteStatus) bool { return adminclient.IsFromNonMem
 // KnowsSiteFigures reports whether the node that answered is in a position to know the rates and the lag of site.
 func KnowsSiteFigures(site *pb.SiteStatus) bool {
 	return !isPartialView(site) && !adminclient.IsFromNonMember(site)
+}
+
+// DescribeLag returns the standby lag of a primary, and its limit.
+func DescribeLag(site *pb.SiteStatus) string {
+	standby := site.GetStandby()
+	if reason := standby.GetLimitLiftedReason(); reason != "" {
+		return "not limited: " + reason
+	}
+	if !KnowsSiteFigures(site) {
+		return fmt.Sprintf("unknown to node %d", site.GetNodeId())
+	}
+	lag := time.Duration(standby.GetLagMs()) * time.Millisecond
+	text := fmt.Sprintf("%v (limit %v)", lag, time.Duration(standby.GetLagLimitMs())*time.Millisecond)
+	if standby.GetAutoSuspensionEnabled() {
+		text += ", suspended automatically if the standby is lost"
+	}
+	if standby.GetWritesRefused() {
+		text += ", writes are refused"
+	}
+	if standby.GetReadsRefused() {
+		text += ", new reads are refused"
+	}
+	return text
+}
+
+// AwaitsLostCommits reports whether site was promoted with a loss window, and has had no standby since.
+// Each timeline starts without a visible cut.
+func AwaitsLostCommits(site *pb.SiteStatus) bool {
+	bound := site.GetSiteProcedure().GetLossWindow().GetBound()
+	return isPrimary(site) && bound != pb.LossWindow_BOUND_UNSPECIFIED && bound != pb.LossWindow_EMPTY && site.GetStandby().GetVisibleCut() == 0
 }
 
 // DescribeMissingEntries returns why the reconciliation log of site may lack lost commits, or "".

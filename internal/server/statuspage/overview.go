@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -32,6 +33,10 @@ type siteView struct {
 	Witness          string `json:"witness"`
 	AutoFailover     string `json:"auto_failover"`
 	LastAutoFailover string `json:"last_auto_failover"`
+	// Lag is empty unless the site is a primary.
+	Lag string `json:"lag"`
+	// AwaitsLostCommits means that a rejoin may add pending entries.
+	AwaitsLostCommits bool `json:"awaits_lost_commits"`
 	// NodeStates is parallel to the nodes of Status.
 	NodeStates [][]string `json:"node_states"`
 }
@@ -66,10 +71,20 @@ func (p *Page) buildOverview(ctx context.Context) (overview, error) {
 	if err != nil {
 		return overview{}, err
 	}
+	start := time.Now()
+	other, isFound := p.fetchOtherSite(ctx)
+	// The browser dates the overview by its arrival, so own must not be as old as a fetch that has timed out.
+	if time.Since(start) > ownSiteMaxAge {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ownSiteMaxAge)
+		defer cancel()
+		if own, err = p.describeOwnSite(ctx); err != nil {
+			return overview{}, err
+		}
+	}
 	result := overview{Sites: []siteView{newSiteView(own)}, Findings: []health.Finding{}}
 	statuses := []*pb.SiteStatus{own.Status.SiteStatus}
 	if len(p.config.OtherSiteNodes) > 0 {
-		if other, isFound := p.fetchOtherSite(ctx); isFound {
+		if isFound {
 			result.Sites, statuses = append(result.Sites, newSiteView(other)), append(statuses, other.Status.SiteStatus)
 		} else {
 			result.Sites = append(result.Sites, siteView{Name: p.config.OtherSiteName})
@@ -90,6 +105,10 @@ func newSiteView(document siteDocument) siteView {
 		IsServing: health.IsServing(status), Pin: health.DescribePin(status.Standby), LossWindow: health.DescribeLossWindow(status),
 		Witness: health.DescribeWitness(status), AutoFailover: health.DescribeAutoFailover(status),
 		LastAutoFailover: health.DescribeLastAutoFailover(status), Unpromotable: health.DescribeUnpromotableTime(status),
+		AwaitsLostCommits: health.AwaitsLostCommits(status),
+	}
+	if status.Role == pb.SiteRole_PRIMARY {
+		view.Lag = health.DescribeLag(status)
 	}
 	for _, node := range status.Nodes {
 		view.NodeStates = append(view.NodeStates, health.DescribeNode(status, node))

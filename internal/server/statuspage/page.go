@@ -28,6 +28,8 @@ const (
 	ownSitePath      = "/status/site.json"
 	overviewPath     = "/status/overview.json"
 	maxDocumentBytes = 8 << 20
+	// ownSiteMaxAge is also the timeout of the second status request. The browser waits a second longer than timing.StatusPageTimeout.
+	ownSiteMaxAge = 800 * time.Millisecond
 )
 
 //go:embed static

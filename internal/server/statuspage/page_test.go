@@ -2,7 +2,9 @@ package statuspage
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +24,23 @@ func TestRemovedNodeDoesNotDescribeOtherSite(t *testing.T) {
 	document, isFound := New(Config{OtherSiteNodes: nodes}).fetchOtherSite(t.Context())
 	require.True(t, isFound)
 	require.EqualValues(t, 4, document.Status.NodeId)
+}
+
+func TestOverviewIsCurrentAfterSlowFetch(t *testing.T) {
+	var isAvailable atomic.Bool
+	isAvailable.Store(true)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		isAvailable.Store(false)
+		<-request.Context().Done()
+	}))
+	t.Cleanup(server.Close)
+	page := New(Config{
+		GetStatus: func(context.Context) (*pb.SiteStatus, error) {
+			return &pb.SiteStatus{Available: isAvailable.Load()}, nil
+		},
+		OtherSiteNodes: []RemoteNode{{BaseURL: server.URL, Client: server.Client()}},
+	})
+	result, err := page.buildOverview(t.Context())
+	require.NoError(t, err)
+	require.False(t, result.Sites[0].Status.Available)
 }

@@ -10,21 +10,23 @@ function drawFacts(attributes, facts) {
   return createElement("dl", attributes, ...facts.flatMap(([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, ...drawText(String(value)))]));
 }
 
-function listSiteFacts({ status, pin, loss_window, unpromotable, witness, auto_failover, last_auto_failover }) {
+function listSiteFacts({ status, pin, loss_window, unpromotable, witness, auto_failover, last_auto_failover, lag, awaits_lost_commits }) {
   const facts = [
     ["Timeline", BigInt(status.timeline).toString(16).padStart(16, "0")],
     ["Control leader", status.control_leader ? `node ${status.control_leader}` : "none"],
     ["Shards", `${status.shards.length}, replica count ${status.replica_count}`],
     ["In doubt", formatCount(status.shards.reduce((sum, shard) => sum + shard.in_doubt_count, 0))],
   ];
+  if (lag) facts.push(["Lag", lag]);
   if (Number(status.standby?.cut)) facts.push(["Cut", `${formatTimestamp(status.standby.cut)}, visible ${formatTimestamp(status.standby.visible_cut)}`]);
   facts.push(["Cut pinned", pin || "no"]);
   if (witness) facts.push(["Witness", witness]);
   if (unpromotable) facts.push(["Promotion", unpromotable]);
+  if (status.redundancy_wait && status.role === "STANDBY") facts.push(["Failover", status.redundancy_wait]);
   if (auto_failover) facts.push(["Auto failover", auto_failover]);
   if (last_auto_failover) facts.push(["Last failover", last_auto_failover]);
   if (loss_window) facts.push(["Loss window", loss_window]);
-  if (Number(status.pending_lost_transaction_count)) facts.push(["Pending entries", formatCount(status.pending_lost_transaction_count)]);
+  if (Number(status.pending_lost_transaction_count)) facts.push(["Pending entries", formatCount(status.pending_lost_transaction_count) + (awaits_lost_commits ? " so far" : "")]);
   for (const procedure of [status.site_procedure, status.membership_procedure]) {
     if (procedure) facts.push(["Procedure", `${`${procedure.kind} ${procedure.state}`.toLowerCase()}: ${procedure.message}`]);
   }
@@ -34,7 +36,8 @@ function listSiteFacts({ status, pin, loss_window, unpromotable, witness, auto_f
 function drawShard(shard, status, isSelected) {
   const [level, state] = shard.leader === 0 ? ["down", "no leader"]
     : shard.synchronized.length < status.replica_count ? ["degraded", "replica behind or missing"] : ["healthy", "all replicas current"];
-  const isPinning = status.standby?.pinning_node && status.standby.pinning_shard === shard.shard;
+  // The pinning node can belong to the other site.
+  const isPinning = status.nodes.some((node) => node.id === status.standby?.pinning_node) && status.standby.pinning_shard === shard.shard;
   return createElement("button", {
     class: `shard ${level}${isPinning ? " pinning" : ""}`, "data-site": status.site, "data-shard": shard.shard,
     "aria-label": `Shard ${shard.shard}: ${state}`, "aria-pressed": isSelected,

@@ -30,6 +30,7 @@ function drawPage() {
   const { overview, needsToken, updateTime } = latest;
   updateChildren(findElement("alerts"), drawAlerts(latest));
   findElement("sign-in").hidden = !needsToken;
+  findElement("sign-out").hidden = !sessionStorage.getItem("token");
   // Outdated data would look healthy.
   findElement("dashboard").hidden = findElement("source").hidden = !overview;
   if (!overview) return;
@@ -52,7 +53,7 @@ async function fetchOverview() {
     if (response.status === 403) return { needsToken: true, error: "The role of this token may not read the status." };
     if (response.status !== 401) return { error: `This node cannot report its status (HTTP ${response.status}). Open the page of another node.` };
     if (token) return { needsToken: true, error: "This token is not valid. It may be mistyped or revoked." };
-    return { needsToken: true, level: "card", error: "Sign in to see the status. The command plimsoll token create issues a token." };
+    return { needsToken: true, level: "card", error: "Sign in to see the status. To issue a token, run plimsoll token create NAME --role monitor --dir DIRECTORY." };
   } catch {
     return { error: "This node does not answer. Open the page of another node, or run plimsoll status." };
   }
@@ -68,6 +69,10 @@ findElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", findElement("token").value.trim());
   findElement("token").value = "";
+});
+findElement("sign-out").addEventListener("click", () => {
+  sessionStorage.removeItem("token");
+  location.reload();
 });
 findElement("sites").addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.shard === undefined) return;
