@@ -333,6 +333,9 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.Term = m.Term
 	r.CompleteTimestamp = m.CompleteTimestamp
 	r.InDoubtCount = m.InDoubtCount
+	r.CommitsPerSecond = m.CommitsPerSecond
+	r.ReadsPerSecond = m.ReadsPerSecond
+	r.TableBytes = m.TableBytes
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1766,6 +1769,27 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableBytes))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.ReadsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadsPerSecond))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.CommitsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitsPerSecond))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.InDoubtCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InDoubtCount))
 		i--
@@ -3126,6 +3150,15 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.InDoubtCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InDoubtCount))
+	}
+	if m.CommitsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitsPerSecond))
+	}
+	if m.ReadsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadsPerSecond))
+	}
+	if m.TableBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6705,6 +6738,63 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InDoubtCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitsPerSecond", wireType)
+			}
+			m.CommitsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsPerSecond", wireType)
+			}
+			m.ReadsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 402:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableBytes", wireType)
+			}
+			m.TableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12148,6 +12238,63 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InDoubtCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitsPerSecond", wireType)
+			}
+			m.CommitsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsPerSecond", wireType)
+			}
+			m.ReadsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReadsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 402:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableBytes", wireType)
+			}
+			m.TableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -362,7 +362,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -911,6 +911,8 @@ type SiteState struct {
 	LostNodes []uint32 `protobuf:"varint,21,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// With LIMIT_SUSPENDED, if the operator has named nodes.
 	Maintenance *Maintenance `protobuf:"bytes,60,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// With LIMIT_CATCHING_UP or LIMIT_FIRST_COPY, from deployment version 6: the standby has caught up.
+	LimitReturn *LimitReturn `protobuf:"bytes,402,opt,name=limit_return,json=limitReturn,proto3" json:"limit_return,omitempty"`
 	// Random. It tells this site from others of its name, and is lost with all of its disks. Zero until a leader has set it.
 	InstanceId uint64      `protobuf:"fixed64,111,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	Attachment *Attachment `protobuf:"bytes,112,opt,name=attachment,proto3" json:"attachment,omitempty"`
@@ -1224,6 +1226,13 @@ func (x *SiteState) GetLostNodes() []uint32 {
 func (x *SiteState) GetMaintenance() *Maintenance {
 	if x != nil {
 		return x.Maintenance
+	}
+	return nil
+}
+
+func (x *SiteState) GetLimitReturn() *LimitReturn {
+	if x != nil {
+		return x.LimitReturn
 	}
 	return nil
 }
@@ -1819,6 +1828,52 @@ func (x *Detachment) GetInstanceId() uint64 {
 	return 0
 }
 
+// LimitReturn is the last step of a lifted lag limit, in which durable commits wait for the standby again (D2).
+type LimitReturn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Above every durable commit that has not waited, or zero until that is known. The limit returns at this cut.
+	Barrier       uint64 `protobuf:"varint,1,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitReturn) Reset() {
+	*x = LimitReturn{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitReturn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitReturn) ProtoMessage() {}
+
+func (x *LimitReturn) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitReturn.ProtoReflect.Descriptor instead.
+func (*LimitReturn) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LimitReturn) GetBarrier() uint64 {
+	if x != nil {
+		return x.Barrier
+	}
+	return 0
+}
+
 // Maintenance is a suspension of the lag limit for work on some of the standby's machines.
 type Maintenance struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1831,7 +1886,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1898,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1911,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Maintenance) GetProcesses() []*Maintenance_Process {
@@ -1891,7 +1946,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1958,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1971,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Suspension) GetAnnouncementId() uint64 {
@@ -1974,7 +2029,7 @@ type LagLimit struct {
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2041,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2054,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -2076,7 +2131,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2143,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2156,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -2238,7 +2293,7 @@ type SiteSummary struct {
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2305,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2318,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -2495,7 +2550,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2562,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2575,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -2616,7 +2671,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2683,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2696,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -2798,7 +2853,7 @@ type RefillPacing struct {
 
 func (x *RefillPacing) Reset() {
 	*x = RefillPacing{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2865,7 @@ func (x *RefillPacing) String() string {
 func (*RefillPacing) ProtoMessage() {}
 
 func (x *RefillPacing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2878,7 @@ func (x *RefillPacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
 func (*RefillPacing) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RefillPacing) GetBytesPerSecond() uint64 {
@@ -2860,7 +2915,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2927,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2940,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -2942,7 +2997,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3009,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3022,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -3072,7 +3127,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3139,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[22]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3152,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -3145,7 +3200,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3212,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[23]
+	mi := &file_internal_base_wire_site_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3225,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
 }
 
 // StateOutdated tells the node's gateway that a peer has a SiteState of a higher version.
@@ -3183,7 +3238,7 @@ type StateOutdated struct {
 
 func (x *StateOutdated) Reset() {
 	*x = StateOutdated{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3250,7 @@ func (x *StateOutdated) String() string {
 func (*StateOutdated) ProtoMessage() {}
 
 func (x *StateOutdated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[24]
+	mi := &file_internal_base_wire_site_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3263,7 @@ func (x *StateOutdated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateOutdated.ProtoReflect.Descriptor instead.
 func (*StateOutdated) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StateOutdated) GetPeerVersion() uint64 {
@@ -3231,7 +3286,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3298,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[25]
+	mi := &file_internal_base_wire_site_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3311,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -3292,7 +3347,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +3359,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[26]
+	mi := &file_internal_base_wire_site_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +3372,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -3376,7 +3431,7 @@ type EpochRelayRequest struct {
 
 func (x *EpochRelayRequest) Reset() {
 	*x = EpochRelayRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3443,7 @@ func (x *EpochRelayRequest) String() string {
 func (*EpochRelayRequest) ProtoMessage() {}
 
 func (x *EpochRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[27]
+	mi := &file_internal_base_wire_site_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3456,7 @@ func (x *EpochRelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRelayRequest.ProtoReflect.Descriptor instead.
 func (*EpochRelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EpochRelayRequest) GetSequence() uint64 {
@@ -3459,13 +3514,15 @@ type EpochResponse struct {
 	HasShortLease bool `protobuf:"varint,301,opt,name=has_short_lease,json=hasShortLease,proto3" json:"has_short_lease,omitempty"`
 	// For one lag limit after a switchover: an upper bound on the age of the timeline.
 	HandoverAgeMs *uint64 `protobuf:"varint,320,opt,name=handover_age_ms,json=handoverAgeMs,proto3,oneof" json:"handover_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// See SiteState.WaivesStandbyWait.
+	WaivesStandbyWait bool `protobuf:"varint,401,opt,name=waives_standby_wait,json=waivesStandbyWait,proto3" json:"waives_standby_wait,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[28]
+	mi := &file_internal_base_wire_site_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3534,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[28]
+	mi := &file_internal_base_wire_site_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3547,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{28}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -3598,6 +3655,13 @@ func (x *EpochResponse) GetHandoverAgeMs() uint64 {
 	return 0
 }
 
+func (x *EpochResponse) GetWaivesStandbyWait() bool {
+	if x != nil {
+		return x.WaivesStandbyWait
+	}
+	return false
+}
+
 // ShardReport describes a shard as its leader has applied it.
 type ShardReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -3622,6 +3686,10 @@ type ShardReport struct {
 	Synchronized []uint32 `protobuf:"varint,12,rep,packed,name=synchronized,proto3" json:"synchronized,omitempty"`
 	// On a standby: the bytes received and not yet applied.
 	BacklogBytes uint64 `protobuf:"varint,13,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
+	// As in plimsoll.v1.ShardStatus.
+	CommitsPerSecond uint32 `protobuf:"varint,400,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
+	ReadsPerSecond   uint32 `protobuf:"varint,401,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	TableBytes       uint64 `protobuf:"varint,402,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
 	// The number of LostBatch values that the shard holds.
 	LostBatchCount uint32 `protobuf:"varint,14,opt,name=lost_batch_count,json=lostBatchCount,proto3" json:"lost_batch_count,omitempty"`
 	// On a primary: resolved_timestamp is stalled because the cut or the watermark is.
@@ -3676,7 +3744,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[29]
+	mi := &file_internal_base_wire_site_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +3756,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[29]
+	mi := &file_internal_base_wire_site_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +3769,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{29}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -3805,6 +3873,27 @@ func (x *ShardReport) GetSynchronized() []uint32 {
 func (x *ShardReport) GetBacklogBytes() uint64 {
 	if x != nil {
 		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *ShardReport) GetCommitsPerSecond() uint32 {
+	if x != nil {
+		return x.CommitsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardReport) GetReadsPerSecond() uint32 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardReport) GetTableBytes() uint64 {
+	if x != nil {
+		return x.TableBytes
 	}
 	return 0
 }
@@ -3995,7 +4084,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[30]
+	mi := &file_internal_base_wire_site_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4096,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[30]
+	mi := &file_internal_base_wire_site_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4109,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{30}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -4041,7 +4130,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[31]
+	mi := &file_internal_base_wire_site_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4142,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[31]
+	mi := &file_internal_base_wire_site_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4155,7 @@ func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance_Process.ProtoReflect.Descriptor instead.
 func (*Maintenance_Process) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Maintenance_Process) GetNode() uint32 {
@@ -4135,7 +4224,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
-	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xff\x15\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xbf\x16\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -4175,7 +4264,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\x12<\n" +
-	"\vmaintenance\x18< \x01(\v2\x1a.plimsoll.wire.MaintenanceR\vmaintenance\x12\x1f\n" +
+	"\vmaintenance\x18< \x01(\v2\x1a.plimsoll.wire.MaintenanceR\vmaintenance\x12>\n" +
+	"\flimit_return\x18\x92\x03 \x01(\v2\x1a.plimsoll.wire.LimitReturnR\vlimitReturn\x12\x1f\n" +
 	"\vinstance_id\x18o \x01(\x06R\n" +
 	"instanceId\x129\n" +
 	"\n" +
@@ -4242,7 +4332,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"Detachment\x12\x1f\n" +
 	"\vinstance_id\x18\x01 \x01(\x06R\n" +
-	"instanceId\"\xa3\x01\n" +
+	"instanceId\"'\n" +
+	"\vLimitReturn\x12\x18\n" +
+	"\abarrier\x18\x01 \x01(\x04R\abarrier\"\xa3\x01\n" +
 	"\vMaintenance\x12@\n" +
 	"\tprocesses\x18\x01 \x03(\v2\".plimsoll.wire.Maintenance.ProcessR\tprocesses\x12#\n" +
 	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\x1a-\n" +
@@ -4408,7 +4500,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0esend_wall_time\x18\x02 \x01(\x10R\fsendWallTime\x12\x1d\n" +
 	"\n" +
 	"used_epoch\x18\x03 \x01(\x04R\tusedEpoch\x12\x1a\n" +
-	"\btimeline\x18\x04 \x01(\x06R\btimeline\"\x96\x04\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\"\xc7\x04\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
@@ -4426,8 +4518,9 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\tis_fenced\x18\xc9\x01 \x01(\bR\bisFenced\x12#\n" +
 	"\fcontinuation\x18\x90\x03 \x01(\x06R\fcontinuation\x12'\n" +
 	"\x0fhas_short_lease\x18\xad\x02 \x01(\bR\rhasShortLease\x12,\n" +
-	"\x0fhandover_age_ms\x18\xc0\x02 \x01(\x04H\x00R\rhandoverAgeMs\x88\x01\x01B\x12\n" +
-	"\x10_handover_age_ms\"\x8a\x0e\n" +
+	"\x0fhandover_age_ms\x18\xc0\x02 \x01(\x04H\x00R\rhandoverAgeMs\x88\x01\x01\x12/\n" +
+	"\x13waives_standby_wait\x18\x91\x03 \x01(\bR\x11waivesStandbyWaitB\x12\n" +
+	"\x10_handover_age_ms\"\x86\x0f\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -4444,7 +4537,11 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	" \x03(\rR\x06voters\x12\x1a\n" +
 	"\blearners\x18\v \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\f \x03(\rR\fsynchronized\x12#\n" +
-	"\rbacklog_bytes\x18\r \x01(\x04R\fbacklogBytes\x12(\n" +
+	"\rbacklog_bytes\x18\r \x01(\x04R\fbacklogBytes\x12-\n" +
+	"\x12commits_per_second\x18\x90\x03 \x01(\rR\x10commitsPerSecond\x12)\n" +
+	"\x10reads_per_second\x18\x91\x03 \x01(\rR\x0ereadsPerSecond\x12 \n" +
+	"\vtable_bytes\x18\x92\x03 \x01(\x04R\n" +
+	"tableBytes\x12(\n" +
 	"\x10lost_batch_count\x18\x0e \x01(\rR\x0elostBatchCount\x12%\n" +
 	"\x0eclosing_paused\x18\x11 \x01(\bR\rclosingPaused\x12-\n" +
 	"\x06refill\x18\x1e \x01(\x0e2\x15.plimsoll.wire.RefillR\x06refill\x12\x1d\n" +
@@ -4511,7 +4608,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                         // 0: plimsoll.wire.Role
 	(ReadOnlyCause)(0),                // 1: plimsoll.wire.ReadOnlyCause
@@ -4531,40 +4628,41 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*RecoveryHold)(nil),              // 15: plimsoll.wire.RecoveryHold
 	(*Attachment)(nil),                // 16: plimsoll.wire.Attachment
 	(*Detachment)(nil),                // 17: plimsoll.wire.Detachment
-	(*Maintenance)(nil),               // 18: plimsoll.wire.Maintenance
-	(*Suspension)(nil),                // 19: plimsoll.wire.Suspension
-	(*LagLimit)(nil),                  // 20: plimsoll.wire.LagLimit
-	(*Fence)(nil),                     // 21: plimsoll.wire.Fence
-	(*SiteSummary)(nil),               // 22: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),          // 23: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),              // 24: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),              // 25: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),              // 26: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),                  // 27: plimsoll.wire.Liveness
-	(*Load)(nil),                      // 28: plimsoll.wire.Load
-	(*StateConfirmed)(nil),            // 29: plimsoll.wire.StateConfirmed
-	(*StateOutdated)(nil),             // 30: plimsoll.wire.StateOutdated
-	(*ConnectionLost)(nil),            // 31: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),              // 32: plimsoll.wire.EpochRequest
-	(*EpochRelayRequest)(nil),         // 33: plimsoll.wire.EpochRelayRequest
-	(*EpochResponse)(nil),             // 34: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),               // 35: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),              // 36: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),       // 37: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.AutoFailover)(nil),   // 38: plimsoll.v1.AutoFailover
-	(*plimsollv1.WitnessAddress)(nil), // 39: plimsoll.v1.WitnessAddress
-	(*plimsollv1.Procedure)(nil),      // 40: plimsoll.v1.Procedure
-	(*Arbitration)(nil),               // 41: plimsoll.wire.Arbitration
-	(*ShardProof)(nil),                // 42: plimsoll.wire.ShardProof
-	(*ArbiterVote)(nil),               // 43: plimsoll.wire.ArbiterVote
-	(HistoryCheck)(0),                 // 44: plimsoll.wire.HistoryCheck
-	(*RestoreReport)(nil),             // 45: plimsoll.wire.RestoreReport
+	(*LimitReturn)(nil),               // 18: plimsoll.wire.LimitReturn
+	(*Maintenance)(nil),               // 19: plimsoll.wire.Maintenance
+	(*Suspension)(nil),                // 20: plimsoll.wire.Suspension
+	(*LagLimit)(nil),                  // 21: plimsoll.wire.LagLimit
+	(*Fence)(nil),                     // 22: plimsoll.wire.Fence
+	(*SiteSummary)(nil),               // 23: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),          // 24: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),              // 25: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),              // 26: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),              // 27: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),                  // 28: plimsoll.wire.Liveness
+	(*Load)(nil),                      // 29: plimsoll.wire.Load
+	(*StateConfirmed)(nil),            // 30: plimsoll.wire.StateConfirmed
+	(*StateOutdated)(nil),             // 31: plimsoll.wire.StateOutdated
+	(*ConnectionLost)(nil),            // 32: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),              // 33: plimsoll.wire.EpochRequest
+	(*EpochRelayRequest)(nil),         // 34: plimsoll.wire.EpochRelayRequest
+	(*EpochResponse)(nil),             // 35: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),               // 36: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),              // 37: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),       // 38: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.AutoFailover)(nil),   // 39: plimsoll.v1.AutoFailover
+	(*plimsollv1.WitnessAddress)(nil), // 40: plimsoll.v1.WitnessAddress
+	(*plimsollv1.Procedure)(nil),      // 41: plimsoll.v1.Procedure
+	(*Arbitration)(nil),               // 42: plimsoll.wire.Arbitration
+	(*ShardProof)(nil),                // 43: plimsoll.wire.ShardProof
+	(*ArbiterVote)(nil),               // 44: plimsoll.wire.ArbiterVote
+	(HistoryCheck)(0),                 // 45: plimsoll.wire.HistoryCheck
+	(*RestoreReport)(nil),             // 46: plimsoll.wire.RestoreReport
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
 	4,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	8,  // 2: plimsoll.wire.Timeline.continuations:type_name -> plimsoll.wire.Continuation
-	38, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
+	39, // 3: plimsoll.wire.Timeline.auto_failover:type_name -> plimsoll.v1.AutoFailover
 	7,  // 4: plimsoll.wire.Timeline.inherited_timelines:type_name -> plimsoll.wire.Timeline
 	6,  // 5: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
 	7,  // 6: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
@@ -4572,51 +4670,52 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	10, // 8: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
 	10, // 9: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	2,  // 10: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	20, // 11: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	21, // 11: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
 	1,  // 12: plimsoll.wire.SiteState.read_only_cause:type_name -> plimsoll.wire.ReadOnlyCause
-	39, // 13: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
-	21, // 14: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	22, // 15: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	40, // 13: plimsoll.wire.SiteState.witness:type_name -> plimsoll.v1.WitnessAddress
+	22, // 14: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	23, // 15: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
 	7,  // 16: plimsoll.wire.SiteState.abandoned_timelines:type_name -> plimsoll.wire.Timeline
-	40, // 17: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	40, // 18: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	40, // 19: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
-	23, // 20: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	18, // 21: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	16, // 22: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
-	19, // 23: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
-	15, // 24: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	41, // 25: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
-	13, // 26: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	14, // 27: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
-	12, // 28: plimsoll.wire.SiteState.formations:type_name -> plimsoll.wire.Formation
-	42, // 29: plimsoll.wire.OutageLog.start_proof:type_name -> plimsoll.wire.ShardProof
-	37, // 30: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	5,  // 31: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 32: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	7,  // 33: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	10, // 34: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	2,  // 35: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	21, // 36: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	20, // 37: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	17, // 38: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
-	19, // 39: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
-	15, // 40: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
-	43, // 41: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
-	13, // 42: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
-	10, // 43: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	10, // 44: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	26, // 45: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	25, // 46: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	3,  // 47: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	44, // 48: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	45, // 49: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
-	35, // 50: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	41, // 17: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	41, // 18: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	41, // 19: plimsoll.wire.SiteState.past_procedures:type_name -> plimsoll.v1.Procedure
+	24, // 20: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	19, // 21: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	18, // 22: plimsoll.wire.SiteState.limit_return:type_name -> plimsoll.wire.LimitReturn
+	16, // 23: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	20, // 24: plimsoll.wire.SiteState.suspension:type_name -> plimsoll.wire.Suspension
+	15, // 25: plimsoll.wire.SiteState.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	42, // 26: plimsoll.wire.SiteState.arbitration:type_name -> plimsoll.wire.Arbitration
+	13, // 27: plimsoll.wire.SiteState.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	14, // 28: plimsoll.wire.SiteState.outage_logs:type_name -> plimsoll.wire.OutageLog
+	12, // 29: plimsoll.wire.SiteState.formations:type_name -> plimsoll.wire.Formation
+	43, // 30: plimsoll.wire.OutageLog.start_proof:type_name -> plimsoll.wire.ShardProof
+	38, // 31: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	5,  // 32: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 33: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	7,  // 34: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	10, // 35: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	2,  // 36: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	22, // 37: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	21, // 38: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	17, // 39: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	20, // 40: plimsoll.wire.SiteSummary.suspension:type_name -> plimsoll.wire.Suspension
+	15, // 41: plimsoll.wire.SiteSummary.recovery_hold:type_name -> plimsoll.wire.RecoveryHold
+	44, // 42: plimsoll.wire.SiteSummary.vote:type_name -> plimsoll.wire.ArbiterVote
+	13, // 43: plimsoll.wire.SiteSummary.auto_failover:type_name -> plimsoll.wire.AutoFailoverPolicy
+	10, // 44: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	10, // 45: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	27, // 46: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	26, // 47: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	3,  // 48: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	45, // 49: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	46, // 50: plimsoll.wire.ShardReport.restore:type_name -> plimsoll.wire.RestoreReport
+	36, // 51: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -4627,16 +4726,16 @@ func file_internal_base_wire_site_proto_init() {
 	file_internal_base_wire_arbiter_proto_init()
 	file_internal_base_wire_history_proto_init()
 	file_internal_base_wire_site_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_base_wire_site_proto_msgTypes[18].OneofWrappers = []any{}
-	file_internal_base_wire_site_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[19].OneofWrappers = []any{}
 	file_internal_base_wire_site_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_base_wire_site_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
