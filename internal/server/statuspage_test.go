@@ -199,7 +199,7 @@ func TestStatusPageFollowsAFailover(t *testing.T) {
 	p.mustRunCommand("local", "link", "--heal")
 	requireSuccess(t, p.StartNodes(t.Context(), 1, 2))
 	p.waitForText(`Site east\s+fenced\s+unavailable\s+Timeline\s+\w+\s+Control leader\s+node`, "Next: make it the standby with plimsoll rejoin --site east")
-	p.waitForElementCount(".not-serving .healthy", 2)
+	p.waitForElementCount("#sites .not-serving .healthy", 2)
 	p.saveScreenshot("fenced")
 
 	// The rejoin cannot finish while east applies nothing.
@@ -269,5 +269,5 @@ func TestStatusPageOfIsolatedNodeHasNoSiteFigures(t *testing.T) {
 		};
 	}`)))
 	p.waitForText(`Procedure\s+promote running: run plimsoll rejoin`)
-	p.waitForElementCount("dd code", 1)
+	p.waitForCondition(`[...document.querySelectorAll("dd code")].some((code) => code.textContent == "plimsoll rejoin")`)
 }
