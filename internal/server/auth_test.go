@@ -96,12 +96,16 @@ func checkGRPCRoles(t *testing.T, role security.Role, node *endpoint) {
 	check("RecordCommand", security.RoleRead, err)
 	_, err = node.FindLostTransactions(ctx, &pb.FindLostTransactionsRequest{})
 	check("FindLostTransactions", security.RoleRead, err)
+	_, err = node.SampleLoad(ctx, &pb.SampleLoadRequest{})
+	check("SampleLoad", security.RoleMonitor, err)
+	_, err = node.EstimateUsage(ctx, &pb.EstimateUsageRequest{})
+	check("EstimateUsage", security.RoleRead, err)
 	if role == security.RoleAdmin {
 		return // These calls would change the site.
 	}
 	for _, method := range pb.Admin_ServiceDesc.Methods {
-		if name := "/plimsoll.v1.Admin/" + method.MethodName; name != pb.Admin_GetStatus_FullMethodName && name != pb.Admin_RecordCommand_FullMethodName &&
-			name != pb.Admin_FindLostTransactions_FullMethodName {
+		if !slices.Contains([]string{"GetStatus", "RecordCommand", "FindLostTransactions", "SampleLoad", "EstimateUsage"}, method.MethodName) {
+			name := "/plimsoll.v1.Admin/" + method.MethodName
 			check(name, security.RoleAdmin, node.Invoke(ctx, name, &pb.GetStatusRequest{}, &pb.GetStatusRequest{}))
 		}
 	}

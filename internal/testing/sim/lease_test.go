@@ -211,7 +211,7 @@ func TestNodeThatMissedReturnOfLimitServesNoStaleRead(t *testing.T) {
 		p.sleep(time.Second)
 		defer s.dropMessages(func(_, to *machine, message wire.Message) bool {
 			update, _ := message.(*wire.SiteUpdate)
-			return to.settings.Site == east && update.GetState() != nil && to == s.findOutdatedNode(leader)
+			return to.settings.Site == east && update.GetState() != nil && update.State.RequiresReadLease() && to == s.findOutdatedNode(leader)
 		})()
 		defer s.dropMessages(func(from, to *machine, message wire.Message) bool {
 			return to == s.findOutdatedNode(leader) && from != to && message.Kind() == (&wire.Raft{}).Kind()
