@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -211,10 +212,12 @@ func TestNodeThatMissedReturnOfLimitServesNoStaleRead(t *testing.T) {
 		p.sleep(time.Second)
 		defer s.dropMessages(func(_, to *machine, message wire.Message) bool {
 			update, _ := message.(*wire.SiteUpdate)
-			return to.settings.Site == east && update.GetState() != nil && update.State.RequiresReadLease() && to == s.findOutdatedNode(leader)
+			return to.settings.Site == east && update.GetState() != nil && to == s.findOutdatedNode(leader)
 		})()
 		defer s.dropMessages(func(from, to *machine, message wire.Message) bool {
-			return to == s.findOutdatedNode(leader) && from != to && message.Kind() == (&wire.Raft{}).Kind()
+			// The shards keep their messages, because the limit returns only if the cut advances (D2).
+			raft, _ := message.(*wire.Raft)
+			return to == s.findOutdatedNode(leader) && from != to && raft.GetShard() == uint32(kv.ControlGroup)
 		})()
 		s.runRequest(p, leader, &pb.ProcedureRequest{Kind: pb.ProcedureKind_RESUME_STANDBY})
 		s.waitForCondition(p, "the return of the limit", func() bool { return s.monitor.siteStates[east].RequiresReadLease() })
