@@ -1175,7 +1175,12 @@ type ShardStatus struct {
 	// The resolved timestamp on a primary, the received timestamp on a standby.
 	CompleteTimestamp uint64 `protobuf:"varint,7,opt,name=complete_timestamp,json=completeTimestamp,proto3" json:"complete_timestamp,omitempty"`
 	// Prepared transactions without a decision.
-	InDoubtCount  uint32 `protobuf:"varint,8,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
+	InDoubtCount uint32 `protobuf:"varint,8,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
+	// On a primary: the leader's commits and reads, over the last 2 seconds.
+	CommitsPerSecond uint32 `protobuf:"varint,400,opt,name=commits_per_second,json=commitsPerSecond,proto3" json:"commits_per_second,omitempty"`
+	ReadsPerSecond   uint32 `protobuf:"varint,401,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	// The size of the leader's tables.
+	TableBytes    uint64 `protobuf:"varint,402,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1262,6 +1267,27 @@ func (x *ShardStatus) GetCompleteTimestamp() uint64 {
 func (x *ShardStatus) GetInDoubtCount() uint32 {
 	if x != nil {
 		return x.InDoubtCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetCommitsPerSecond() uint32 {
+	if x != nil {
+		return x.CommitsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetReadsPerSecond() uint32 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetTableBytes() uint64 {
+	if x != nil {
+		return x.TableBytes
 	}
 	return 0
 }
@@ -2071,7 +2097,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x1capi/plimsollv1/compact.proto\x1a\x1aapi/plimsollv1/image.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
+	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a!api/plimsollv1/autofailover.proto\x1a\x1capi/plimsollv1/compact.proto\x1a\x1aapi/plimsollv1/image.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x19api/plimsollv1/load.proto\x1a\x1bapi/plimsollv1/policy.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\x1a\x1capi/plimsollv1/witness.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xe2\x11\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
@@ -2187,7 +2213,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\x02 \x01(\x04R\n" +
 	"limitBytes\x12(\n" +
-	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\"\xfc\x01\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\"\xf8\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -2196,7 +2222,11 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x05 \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\x06 \x03(\rR\fsynchronized\x12-\n" +
 	"\x12complete_timestamp\x18\a \x01(\x04R\x11completeTimestamp\x12$\n" +
-	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xd8\x05\n" +
+	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\x12-\n" +
+	"\x12commits_per_second\x18\x90\x03 \x01(\rR\x10commitsPerSecond\x12)\n" +
+	"\x10reads_per_second\x18\x91\x03 \x01(\rR\x0ereadsPerSecond\x12 \n" +
+	"\vtable_bytes\x18\x92\x03 \x01(\x04R\n" +
+	"tableBytes\"\xd8\x05\n" +
 	"\rStandbyStatus\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1f\n" +
 	"\vvisible_cut\x18\x02 \x01(\x04R\n" +
@@ -2271,7 +2301,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure2\xf8\v\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure2\x95\x0f\n" +
 	"\x05Admin\x12C\n" +
 	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
 	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01\x12S\n" +
@@ -2286,7 +2316,13 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x19SummarizeLostTransactions\x12-.plimsoll.v1.SummarizeLostTransactionsRequest\x1a#.plimsoll.v1.LostTransactionSummary\x12q\n" +
 	"\x16SettleLostTransactions\x12*.plimsoll.v1.SettleLostTransactionsRequest\x1a+.plimsoll.v1.SettleLostTransactionsResponse\x12t\n" +
 	"\x17RestoreLostTransactions\x12+.plimsoll.v1.RestoreLostTransactionsRequest\x1a,.plimsoll.v1.RestoreLostTransactionsResponse\x12n\n" +
-	"\x15PurgeLostTransactions\x12).plimsoll.v1.PurgeLostTransactionsRequest\x1a*.plimsoll.v1.PurgeLostTransactionsResponse\x12_\n" +
+	"\x15PurgeLostTransactions\x12).plimsoll.v1.PurgeLostTransactionsRequest\x1a*.plimsoll.v1.PurgeLostTransactionsResponse\x12M\n" +
+	"\n" +
+	"SampleLoad\x12\x1e.plimsoll.v1.SampleLoadRequest\x1a\x1f.plimsoll.v1.SampleLoadResponse\x12V\n" +
+	"\rEstimateUsage\x12!.plimsoll.v1.EstimateUsageRequest\x1a\".plimsoll.v1.EstimateUsageResponse\x12J\n" +
+	"\tSetPolicy\x12\x1d.plimsoll.v1.SetPolicyRequest\x1a\x1e.plimsoll.v1.SetPolicyResponse\x12S\n" +
+	"\fRemovePolicy\x12 .plimsoll.v1.RemovePolicyRequest\x1a!.plimsoll.v1.RemovePolicyResponse\x12S\n" +
+	"\fListPolicies\x12 .plimsoll.v1.ListPoliciesRequest\x1a!.plimsoll.v1.ListPoliciesResponse\x12_\n" +
 	"\x10ListAuditRecords\x12$.plimsoll.v1.ListAuditRecordsRequest\x1a%.plimsoll.v1.ListAuditRecordsResponse\x12V\n" +
 	"\rRecordCommand\x12!.plimsoll.v1.RecordCommandRequest\x1a\".plimsoll.v1.RecordCommandResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
@@ -2341,20 +2377,30 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*SettleLostTransactionsRequest)(nil),    // 33: plimsoll.v1.SettleLostTransactionsRequest
 	(*RestoreLostTransactionsRequest)(nil),   // 34: plimsoll.v1.RestoreLostTransactionsRequest
 	(*PurgeLostTransactionsRequest)(nil),     // 35: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 36: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 37: plimsoll.v1.RecordCommandRequest
-	(*CompactionProgress)(nil),               // 38: plimsoll.v1.CompactionProgress
-	(*ImagePart)(nil),                        // 39: plimsoll.v1.ImagePart
-	(*ListSnapshotsResponse)(nil),            // 40: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 41: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 42: plimsoll.v1.ListLostTransactionsResponse
-	(*FindLostTransactionsResponse)(nil),     // 43: plimsoll.v1.FindLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 44: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 45: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 46: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 47: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 48: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 49: plimsoll.v1.RecordCommandResponse
+	(*SampleLoadRequest)(nil),                // 36: plimsoll.v1.SampleLoadRequest
+	(*EstimateUsageRequest)(nil),             // 37: plimsoll.v1.EstimateUsageRequest
+	(*SetPolicyRequest)(nil),                 // 38: plimsoll.v1.SetPolicyRequest
+	(*RemovePolicyRequest)(nil),              // 39: plimsoll.v1.RemovePolicyRequest
+	(*ListPoliciesRequest)(nil),              // 40: plimsoll.v1.ListPoliciesRequest
+	(*ListAuditRecordsRequest)(nil),          // 41: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 42: plimsoll.v1.RecordCommandRequest
+	(*CompactionProgress)(nil),               // 43: plimsoll.v1.CompactionProgress
+	(*ImagePart)(nil),                        // 44: plimsoll.v1.ImagePart
+	(*ListSnapshotsResponse)(nil),            // 45: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 46: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 47: plimsoll.v1.ListLostTransactionsResponse
+	(*FindLostTransactionsResponse)(nil),     // 48: plimsoll.v1.FindLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 49: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 50: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 51: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 52: plimsoll.v1.PurgeLostTransactionsResponse
+	(*SampleLoadResponse)(nil),               // 53: plimsoll.v1.SampleLoadResponse
+	(*EstimateUsageResponse)(nil),            // 54: plimsoll.v1.EstimateUsageResponse
+	(*SetPolicyResponse)(nil),                // 55: plimsoll.v1.SetPolicyResponse
+	(*RemovePolicyResponse)(nil),             // 56: plimsoll.v1.RemovePolicyResponse
+	(*ListPoliciesResponse)(nil),             // 57: plimsoll.v1.ListPoliciesResponse
+	(*ListAuditRecordsResponse)(nil),         // 58: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 59: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	20, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -2392,26 +2438,36 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	33, // 32: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
 	34, // 33: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
 	35, // 34: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	36, // 35: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	37, // 36: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 37: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	21, // 38: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	15, // 39: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	18, // 40: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	38, // 41: plimsoll.v1.Admin.CompactTables:output_type -> plimsoll.v1.CompactionProgress
-	39, // 42: plimsoll.v1.Admin.ReadImage:output_type -> plimsoll.v1.ImagePart
-	40, // 43: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	41, // 44: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	42, // 45: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	43, // 46: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
-	44, // 47: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	45, // 48: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	46, // 49: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	47, // 50: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	48, // 51: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	49, // 52: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	37, // [37:53] is the sub-list for method output_type
-	21, // [21:37] is the sub-list for method input_type
+	36, // 35: plimsoll.v1.Admin.SampleLoad:input_type -> plimsoll.v1.SampleLoadRequest
+	37, // 36: plimsoll.v1.Admin.EstimateUsage:input_type -> plimsoll.v1.EstimateUsageRequest
+	38, // 37: plimsoll.v1.Admin.SetPolicy:input_type -> plimsoll.v1.SetPolicyRequest
+	39, // 38: plimsoll.v1.Admin.RemovePolicy:input_type -> plimsoll.v1.RemovePolicyRequest
+	40, // 39: plimsoll.v1.Admin.ListPolicies:input_type -> plimsoll.v1.ListPoliciesRequest
+	41, // 40: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	42, // 41: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 42: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	21, // 43: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	15, // 44: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	18, // 45: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	43, // 46: plimsoll.v1.Admin.CompactTables:output_type -> plimsoll.v1.CompactionProgress
+	44, // 47: plimsoll.v1.Admin.ReadImage:output_type -> plimsoll.v1.ImagePart
+	45, // 48: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	46, // 49: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	47, // 50: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	48, // 51: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
+	49, // 52: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	50, // 53: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	51, // 54: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	52, // 55: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	53, // 56: plimsoll.v1.Admin.SampleLoad:output_type -> plimsoll.v1.SampleLoadResponse
+	54, // 57: plimsoll.v1.Admin.EstimateUsage:output_type -> plimsoll.v1.EstimateUsageResponse
+	55, // 58: plimsoll.v1.Admin.SetPolicy:output_type -> plimsoll.v1.SetPolicyResponse
+	56, // 59: plimsoll.v1.Admin.RemovePolicy:output_type -> plimsoll.v1.RemovePolicyResponse
+	57, // 60: plimsoll.v1.Admin.ListPolicies:output_type -> plimsoll.v1.ListPoliciesResponse
+	58, // 61: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	59, // 62: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	42, // [42:63] is the sub-list for method output_type
+	21, // [21:42] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -2427,6 +2483,8 @@ func file_api_plimsollv1_admin_proto_init() {
 	file_api_plimsollv1_compact_proto_init()
 	file_api_plimsollv1_image_proto_init()
 	file_api_plimsollv1_kv_proto_init()
+	file_api_plimsollv1_load_proto_init()
+	file_api_plimsollv1_policy_proto_init()
 	file_api_plimsollv1_procedure_proto_init()
 	file_api_plimsollv1_reconcile_proto_init()
 	file_api_plimsollv1_snapshot_proto_init()

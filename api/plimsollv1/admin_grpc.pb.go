@@ -33,6 +33,11 @@ const (
 	Admin_SettleLostTransactions_FullMethodName    = "/plimsoll.v1.Admin/SettleLostTransactions"
 	Admin_RestoreLostTransactions_FullMethodName   = "/plimsoll.v1.Admin/RestoreLostTransactions"
 	Admin_PurgeLostTransactions_FullMethodName     = "/plimsoll.v1.Admin/PurgeLostTransactions"
+	Admin_SampleLoad_FullMethodName                = "/plimsoll.v1.Admin/SampleLoad"
+	Admin_EstimateUsage_FullMethodName             = "/plimsoll.v1.Admin/EstimateUsage"
+	Admin_SetPolicy_FullMethodName                 = "/plimsoll.v1.Admin/SetPolicy"
+	Admin_RemovePolicy_FullMethodName              = "/plimsoll.v1.Admin/RemovePolicy"
+	Admin_ListPolicies_FullMethodName              = "/plimsoll.v1.Admin/ListPolicies"
 	Admin_ListAuditRecords_FullMethodName          = "/plimsoll.v1.Admin/ListAuditRecords"
 	Admin_RecordCommand_FullMethodName             = "/plimsoll.v1.Admin/RecordCommand"
 )
@@ -77,6 +82,16 @@ type AdminClient interface {
 	RestoreLostTransactions(ctx context.Context, in *RestoreLostTransactionsRequest, opts ...grpc.CallOption) (*RestoreLostTransactionsResponse, error)
 	// PurgeLostTransactions deletes the keys and values of the applied and dismissed entries in one page of the log.
 	PurgeLostTransactions(ctx context.Context, in *PurgeLostTransactionsRequest, opts ...grpc.CallOption) (*PurgeLostTransactionsResponse, error)
+	// SampleLoad samples the requests that this node answers from now on. It needs only the role monitor, and lists the keys that the caller may read.
+	SampleLoad(ctx context.Context, in *SampleLoadRequest, opts ...grpc.CallOption) (*SampleLoadResponse, error)
+	// EstimateUsage returns the size of a prefix on this node. It needs only the permission to read the prefix.
+	EstimateUsage(ctx context.Context, in *EstimateUsageRequest, opts ...grpc.CallOption) (*EstimateUsageResponse, error)
+	// SetPolicy declares settings for a key prefix, on the primary. They apply to every request that starts after it has returned.
+	SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*SetPolicyResponse, error)
+	// RemovePolicy removes all settings of a prefix.
+	RemovePolicy(ctx context.Context, in *RemovePolicyRequest, opts ...grpc.CallOption) (*RemovePolicyResponse, error)
+	// ListPolicies returns the primary's policies.
+	ListPolicies(ctx context.Context, in *ListPoliciesRequest, opts ...grpc.CallOption) (*ListPoliciesResponse, error)
 	// ListAuditRecords returns the administrative commands that this node has received.
 	ListAuditRecords(ctx context.Context, in *ListAuditRecordsRequest, opts ...grpc.CallOption) (*ListAuditRecordsResponse, error)
 	// RecordCommand adds a command that the caller runs by itself, such as a restore, to this node's audit log. It needs the role read.
@@ -258,6 +273,56 @@ func (c *adminClient) PurgeLostTransactions(ctx context.Context, in *PurgeLostTr
 	return out, nil
 }
 
+func (c *adminClient) SampleLoad(ctx context.Context, in *SampleLoadRequest, opts ...grpc.CallOption) (*SampleLoadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SampleLoadResponse)
+	err := c.cc.Invoke(ctx, Admin_SampleLoad_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) EstimateUsage(ctx context.Context, in *EstimateUsageRequest, opts ...grpc.CallOption) (*EstimateUsageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EstimateUsageResponse)
+	err := c.cc.Invoke(ctx, Admin_EstimateUsage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*SetPolicyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetPolicyResponse)
+	err := c.cc.Invoke(ctx, Admin_SetPolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RemovePolicy(ctx context.Context, in *RemovePolicyRequest, opts ...grpc.CallOption) (*RemovePolicyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemovePolicyResponse)
+	err := c.cc.Invoke(ctx, Admin_RemovePolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListPolicies(ctx context.Context, in *ListPoliciesRequest, opts ...grpc.CallOption) (*ListPoliciesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPoliciesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListPolicies_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListAuditRecords(ctx context.Context, in *ListAuditRecordsRequest, opts ...grpc.CallOption) (*ListAuditRecordsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListAuditRecordsResponse)
@@ -318,6 +383,16 @@ type AdminServer interface {
 	RestoreLostTransactions(context.Context, *RestoreLostTransactionsRequest) (*RestoreLostTransactionsResponse, error)
 	// PurgeLostTransactions deletes the keys and values of the applied and dismissed entries in one page of the log.
 	PurgeLostTransactions(context.Context, *PurgeLostTransactionsRequest) (*PurgeLostTransactionsResponse, error)
+	// SampleLoad samples the requests that this node answers from now on. It needs only the role monitor, and lists the keys that the caller may read.
+	SampleLoad(context.Context, *SampleLoadRequest) (*SampleLoadResponse, error)
+	// EstimateUsage returns the size of a prefix on this node. It needs only the permission to read the prefix.
+	EstimateUsage(context.Context, *EstimateUsageRequest) (*EstimateUsageResponse, error)
+	// SetPolicy declares settings for a key prefix, on the primary. They apply to every request that starts after it has returned.
+	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
+	// RemovePolicy removes all settings of a prefix.
+	RemovePolicy(context.Context, *RemovePolicyRequest) (*RemovePolicyResponse, error)
+	// ListPolicies returns the primary's policies.
+	ListPolicies(context.Context, *ListPoliciesRequest) (*ListPoliciesResponse, error)
 	// ListAuditRecords returns the administrative commands that this node has received.
 	ListAuditRecords(context.Context, *ListAuditRecordsRequest) (*ListAuditRecordsResponse, error)
 	// RecordCommand adds a command that the caller runs by itself, such as a restore, to this node's audit log. It needs the role read.
@@ -373,6 +448,21 @@ func (UnimplementedAdminServer) RestoreLostTransactions(context.Context, *Restor
 }
 func (UnimplementedAdminServer) PurgeLostTransactions(context.Context, *PurgeLostTransactionsRequest) (*PurgeLostTransactionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PurgeLostTransactions not implemented")
+}
+func (UnimplementedAdminServer) SampleLoad(context.Context, *SampleLoadRequest) (*SampleLoadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SampleLoad not implemented")
+}
+func (UnimplementedAdminServer) EstimateUsage(context.Context, *EstimateUsageRequest) (*EstimateUsageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method EstimateUsage not implemented")
+}
+func (UnimplementedAdminServer) SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetPolicy not implemented")
+}
+func (UnimplementedAdminServer) RemovePolicy(context.Context, *RemovePolicyRequest) (*RemovePolicyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemovePolicy not implemented")
+}
+func (UnimplementedAdminServer) ListPolicies(context.Context, *ListPoliciesRequest) (*ListPoliciesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPolicies not implemented")
 }
 func (UnimplementedAdminServer) ListAuditRecords(context.Context, *ListAuditRecordsRequest) (*ListAuditRecordsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAuditRecords not implemented")
@@ -632,6 +722,96 @@ func _Admin_PurgeLostTransactions_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SampleLoad_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SampleLoadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SampleLoad(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SampleLoad_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SampleLoad(ctx, req.(*SampleLoadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_EstimateUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EstimateUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).EstimateUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_EstimateUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).EstimateUsage(ctx, req.(*EstimateUsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetPolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetPolicy(ctx, req.(*SetPolicyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RemovePolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemovePolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RemovePolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RemovePolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RemovePolicy(ctx, req.(*RemovePolicyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListPolicies_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPoliciesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListPolicies(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListPolicies_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListPolicies(ctx, req.(*ListPoliciesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListAuditRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListAuditRecordsRequest)
 	if err := dec(in); err != nil {
@@ -718,6 +898,26 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PurgeLostTransactions",
 			Handler:    _Admin_PurgeLostTransactions_Handler,
+		},
+		{
+			MethodName: "SampleLoad",
+			Handler:    _Admin_SampleLoad_Handler,
+		},
+		{
+			MethodName: "EstimateUsage",
+			Handler:    _Admin_EstimateUsage_Handler,
+		},
+		{
+			MethodName: "SetPolicy",
+			Handler:    _Admin_SetPolicy_Handler,
+		},
+		{
+			MethodName: "RemovePolicy",
+			Handler:    _Admin_RemovePolicy_Handler,
+		},
+		{
+			MethodName: "ListPolicies",
+			Handler:    _Admin_ListPolicies_Handler,
 		},
 		{
 			MethodName: "ListAuditRecords",
