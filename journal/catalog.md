@@ -24,3 +24,8 @@ must agree with the rows in both sites and after every fork, and a prefix withou
 - **A change has a reserved ID**, so a lost one gets no entry in the reconciliation log, and is never replayed over a newer catalog. It waits for the standby, and the command warns if the lag limit is lifted.
 - **A backup stores shard 0's row** in its manifest and its log. Only a manifest with a catalog has format 4, so an earlier binary refuses exactly the backups whose policies it would drop.
   A restore declares them after its last row, with `SetPolicy`, so that they are audited and none applies to the replay.
+
+## Cost without a declaration
+
+`commitcost`, 75,000 freight commits, with durability and load sampling: 25.1 allocations per commit before and after, of 11,718 and 11,761 bytes, and the same latency in virtual time.
+Instructions were not counted. No test covers a request that arrives while a new leader reads the row from the disk.

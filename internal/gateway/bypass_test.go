@@ -129,7 +129,10 @@ func TestGatewayTakesOverTheReadsBeyondTheRing(t *testing.T) {
 }
 
 func TestBypassTakesEveryFormOfADirectRead(t *testing.T) {
+	deferring := newDirectGet(2, [][]byte{findKey(0)}, &pb.ReadPoint{}, true)
+	deferring.Get.DefersStandbyWait = true
 	for _, request := range []*pb.Request{
+		deferring,
 		newDirectGet(0, [][]byte{findKey(0)}, nil, false),
 		newDirectGet(1<<40, [][]byte{findKey(0)}, &pb.ReadPoint{}, true),
 		newDirectGet(1, [][]byte{append([]byte("{"+string(findKey(0))+"}"), make([]byte, 200)...)}, &pb.ReadPoint{Timeline: testTimeline}, true),
