@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -36,6 +35,7 @@ type importCommand struct {
 	paths            []string
 	// first is the input of paths[0].
 	first *bufio.Reader
+	meter inputMeter
 }
 
 func newImportCommand(a *app) *cobra.Command {
@@ -76,7 +76,7 @@ func (c *importCommand) run(ctx context.Context, paths []string) error {
 	}
 	for index, path := range paths {
 		// A mistyped name must not end the import after hours.
-		if _, err := os.Stat(path); err != nil && path != "-" {
+		if err := c.meter.addInput(path); err != nil {
 			return err
 		}
 		if slices.Contains(paths[:index], path) {
@@ -88,7 +88,7 @@ func (c *importCommand) run(ctx context.Context, paths []string) error {
 		return err
 	}
 	defer input.Close()
-	c.paths, c.first = paths, bufio.NewReaderSize(input, importNameBytes)
+	c.paths, c.first = paths, bufio.NewReaderSize(io.TeeReader(input, &c.meter), importNameBytes)
 	verb, keptRows := "imported", laterWritesDescription
 	if c.options.DeletesRows {
 		verb = "deleted"
@@ -98,7 +98,7 @@ func (c *importCommand) run(ctx context.Context, paths []string) error {
 	}
 	if c.dryRun {
 		return c.app.runRowJob("checked", keptRows, func(progress *bulk.Progress) error {
-			return c.readRows(func(row kv.Mutation) error {
+			return c.readRows(progress, func(row kv.Mutation) error {
 				progress.Add(bulk.CountRow(row.Key, row.Payload))
 				return ctx.Err()
 			})
@@ -112,11 +112,12 @@ func (c *importCommand) run(ctx context.Context, paths []string) error {
 var errDeletionIfAbsent = errors.New("a line deletes its key, which --" + ifAbsentFlag + " does not permit")
 
 // readRows passes the rows of all inputs to consume.
-func (c *importCommand) readRows(consume func(kv.Mutation) error) error {
+func (c *importCommand) readRows(progress *bulk.Progress, consume func(kv.Mutation) error) error {
 	checkAndConsume := func(row kv.Mutation) error {
 		if c.ifAbsent && row.Kind == kv.Delete {
 			return errDeletionIfAbsent
 		}
+		c.meter.addRow(row, progress)
 		return consume(row)
 	}
 	readInput := func(index int) error {
@@ -128,7 +129,7 @@ func (c *importCommand) readRows(consume func(kv.Mutation) error) error {
 			return err
 		}
 		defer input.Close()
-		return rowinput.Read(input, &c.options, checkAndConsume)
+		return rowinput.Read(io.TeeReader(input, &c.meter), &c.options, checkAndConsume)
 	}
 	for index, path := range c.paths {
 		if err := readInput(index); err != nil && len(c.paths) > 1 {
@@ -175,7 +176,7 @@ func (c *importCommand) importRows(ctx context.Context, target job.Target, progr
 		})
 	}
 	// An invalid line ends the job, because the same input would only fail again.
-	readErr, lineErr := c.readRows(loader.Write), error(nil)
+	readErr, lineErr := c.readRows(progress, loader.Write), error(nil)
 	if _, isLineError := errors.AsType[*jsonl.LineError](readErr); isLineError || errors.Is(readErr, errDeletionIfAbsent) {
 		readErr, lineErr = nil, readErr
 	}
