@@ -37,6 +37,8 @@ Single runs on a busy machine.
 | Case | Before | After |
 |---|---|---|
 | 640 MB deleted in 8 shards | Unchanged after 110 s | The first shards were freed after 88 s. Two checkpoints take nearly all of that. |
+| 157 MB of rows of 256 KiB among 240,000 small ones, on an idle shard | Kept, with four times as many | Freed after 112 s |
+| Every eighth of those small rows, on an idle shard | Not measured | Freed after 160 s |
 | The last 10 rows of a prefix with 2 million deleted ones | 94-200 ms | 3.4 ms |
 | Scans of another prefix beside those | 56-132 ms, from 4 | 7 ms, from 13 on a busier machine |
 | The heads of 40 queues, after 50,000 deletions in each | Over 3 ms | 1.1 ms, from 0.6 |
