@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -41,11 +42,12 @@ type batch struct {
 // requestBody is a Request in wire format, without its ID.
 type requestBody = []byte
 
-// encodeBody returns a requestBody in a buffer of grpccodec.Buffers. request.Id must be zero.
-func encodeBody(request *pb.Request) *requestBody {
-	buffer := grpccodec.Buffers.Get(request.SizeVT())
+// encodeBody overwrites buffer. request.Id must be zero.
+func encodeBody(buffer []byte, request *pb.Request) requestBody {
+	size := request.SizeVT()
+	buffer = slices.Grow(buffer[:0], size)[:size]
 	// The generated encoder fails only for message types that Request does not contain.
-	_, _ = request.MarshalToSizedBufferVT(*buffer)
+	_, _ = request.MarshalToSizedBufferVT(buffer)
 	return buffer
 }
 

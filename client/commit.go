@@ -44,35 +44,39 @@ func (c *committer) runCommit(e *exchange) *Error {
 			return failure
 		}
 	}
-	c.startCommit(e, selected, idPoint)
+	c.identifyCommit(idPoint)
+	c.sendCommit(e, selected)
 	e.wait()
 	return c.finishCommit(e)
 }
 
-// tryStartCommit is the start of runCommit. It returns false if that would block.
-func (c *committer) tryStartCommit(e *exchange) bool {
+// tryIdentifyCommit is the part of runCommit before sendCommit. It returns false if that would block.
+func (c *committer) tryIdentifyCommit() (route, bool) {
 	c.target.shard = c.client.findCoordinatorShard(&c.commit)
 	selected := c.client.pool.routes.Load().findRoute(c.target)
 	if selected.conn == nil {
-		return false
+		return selected, false
 	}
 	idPoint, found := c.findIDPoint(selected)
 	if found {
-		c.startCommit(e, selected, idPoint)
+		c.identifyCommit(idPoint)
 	}
-	return found
+	return selected, found
 }
 
-// startCommit gives the attempt an ID in the epoch of idPoint, and sends it.
-func (c *committer) startCommit(e *exchange, selected route, idPoint ReadPoint) {
+// identifyCommit gives the attempt an ID in the epoch of idPoint.
+func (c *committer) identifyCommit(idPoint ReadPoint) {
 	c.recordPriority(idPoint.Timestamp)
 	c.result.Timeline, c.result.TransactionID = idPoint.Timeline, newTransactionID(idPoint.Timestamp)
 	c.point.Timeline, c.request.Commit = uint64(idPoint.Timeline), &c.commit
 	c.commit.TransactionId, c.commit.ReadPoint, c.commit.Priority = c.result.TransactionID[:], &c.point, c.priority
-	e.isRetry = c.failureCount > 0
 	if c.omitsID {
 		c.commit.TransactionId, c.result.TransactionID = nil, TransactionID{}
 	}
+}
+
+func (c *committer) sendCommit(e *exchange, selected route) {
+	e.isRetry = c.failureCount > 0
 	if c.omitsID || !c.trySendToLeaders(e, selected.site) {
 		e.start(selected.conn, &c.request)
 	}

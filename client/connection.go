@@ -86,13 +86,20 @@ func newConnection(ctx context.Context, address string, cancel context.CancelCau
 // enqueue adds request, under a new ID, to the next batch. With a nil
 // waiter the response is discarded. After an error nothing was sent.
 func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
+	// Encoding takes most of the time, and all cores share the mutex.
+	var body requestBody
+	if waiter != nil && waiter.exchange.keepsRequest {
+		body = encodeBody(waiter.exchange.keptRequest, request)
+		waiter.exchange.keptRequest = body
+	} else {
+		buffer := grpccodec.Buffers.Get(0)
+		defer grpccodec.Buffers.Put(buffer)
+		body = encodeBody(*buffer, request)
+		*buffer = body
+	}
 	if waiter != nil && waiter.exchange.ctx.Err() != nil {
 		return newContextError(waiter.exchange.ctx)
 	}
-	// Encoding takes most of the time, and all cores share the mutex.
-	buffer := encodeBody(request)
-	defer grpccodec.Buffers.Put(buffer)
-	body := *buffer
 	conn.mutex.Lock()
 	if failure := conn.checkCapacity(request); failure != nil {
 		conn.mutex.Unlock()
@@ -137,7 +144,7 @@ func (conn *connection) sendProbe() {
 	}
 	conn.uploadTicksAtProbe.Store(conn.uploadTicks.Load())
 	conn.mutex.Lock()
-	conn.batch.add(probeID, *encodeBody(&pb.Request{GetTopology: &pb.GetTopologyRequest{}}), false)
+	conn.batch.add(probeID, encodeBody(nil, &pb.Request{GetTopology: &pb.GetTopologyRequest{}}), false)
 	conn.mutex.Unlock()
 	conn.signalSender()
 }

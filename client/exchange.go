@@ -63,12 +63,16 @@ type exchange struct {
 	pendingCount atomic.Int32
 	// onComplete, unless it is nil, replaces wait. It must not block.
 	onComplete func()
-	// owner is the transaction that contains the exchange, or nil. It is only prefetched.
-	owner  *update
-	done   chan struct{}
-	direct directRead
+	// At most one of owner and submission contains the exchange. They are only prefetched.
+	owner      *update
+	submission *submission
+	done       chan struct{}
+	direct     directRead
 	// isRetry puts the request ahead of first attempts in a sendWindow.
 	isRetry bool
+	// keepsRequest makes send, which it permits once, encode the request into keptRequest.
+	keepsRequest bool
+	keptRequest  requestBody
 }
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
@@ -88,7 +92,7 @@ func (e *exchange) release() {
 // reset drops all references, and keeps the memory.
 func (e *exchange) reset() {
 	clear(e.calls)
-	e.ctx, e.onComplete, e.owner, e.direct, e.isRetry = nil, nil, nil, directRead{}, false
+	e.ctx, e.onComplete, e.owner, e.direct, e.isRetry, e.keepsRequest = nil, nil, nil, directRead{}, false, false
 }
 
 // prepare precedes callCount calls of send.

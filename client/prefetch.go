@@ -33,28 +33,14 @@ func (t *callTable) prefetchPending(responses []*pb.Response) {
 // Nothing modifies a submission while one of its calls is incomplete.
 func prefetchSubmissions(calls []*call) {
 	for _, c := range calls {
-		if u := c.getSubmission(); u != nil && c.exchange.fields.commit {
-			prefetch.Value(&u.submission)
-			prefetch.Value(&u.err)
-			prefetch.Value(&u.result)
-			prefetch.Value(&u.locks.owner)
-		} else {
-			prefetch.Value(u)
-		}
+		prefetch.Value(c.exchange.submission)
 	}
 	for _, c := range calls {
-		if u := c.getSubmission(); u != nil && c.exchange.fields.get {
-			u.prefetchBuffers()
+		if e := c.exchange; e.submission != nil && e.fields.get {
+			prefetch.Slice(e.submission.keys[0])
+			prefetch.Slice(e.keptRequest)
 		}
 	}
-}
-
-// getSubmission returns nil unless the completion of c continues a transaction on the same goroutine.
-func (c *call) getSubmission() *update {
-	if c.exchange.onComplete == nil {
-		return nil
-	}
-	return c.exchange.owner
 }
 
 // prefetchOwner runs on the goroutine that has waited for e, which may be on another core by now.
@@ -71,7 +57,6 @@ func (e *exchange) prefetchOwner() {
 func (u *update) prefetchBuffers() {
 	a := &u.attempt
 	prefetch.Value(a.writes.memory)
-	prefetch.Slice(u.keys[0])
 	prefetch.Slice(a.writes.arena[:cap(a.writes.arena)])
 	prefetch.Slice(a.readKeys[:min(cap(a.readKeys), 1)])
 	prefetch.Slice(a.readArena[:min(cap(a.readArena), 1)])

@@ -3,6 +3,11 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
 // Handler is a transaction for Client.Submit. Its methods are called one at a
@@ -27,117 +32,190 @@ type Handler interface {
 // A transaction whose first attempt succeeds uses no goroutine of its own. The
 // caller bounds the number of unfinished transactions.
 func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
-	u := c.acquireUpdate(ctx)
-	if u.onRead == nil {
-		u.onRead, u.onCommit = u.handleRead, u.handleCommit
-	}
-	u.handler, u.hasKey, u.keys[0] = handler, key != nil, append(u.keys[0][:0], key...)
-	u.startAttempt()
+	s := submissionPool.Get().(*submission)
+	prefetch.Value(s)
+	s.client, s.exchange.ctx, s.handler, s.hasKey, s.keys[0] = c, ctx, handler, key != nil, append(s.keys[0][:0], key...)
 	if key == nil {
-		u.prefetchBuffers()
-		u.buildAndCommit(Value{})
-	} else if checkKey(key) != nil || !u.tryStartRead() {
-		go u.restartBlocking()
+		prefetch.Slice(s.exchange.keptRequest)
+		s.startUpdate()
+		s.buildAndCommit(Value{})
+	} else if checkKey(key) != nil || !s.tryStartRead() {
+		s.startUpdate()
+		go s.restartBlocking()
 	}
 }
 
-// submission is the part of an update that only Submit uses. The first attempt runs
-// on the goroutines that receive its responses, for as long as no step would block.
+// submission is one call of Submit. The first attempt runs on the goroutines that receive its responses, for as long as no step
+// would block. Thousands wait at a time, so they are small: each borrows an update, which is then in the CPU cache, only to build its commit.
 type submission struct {
-	handler Handler
-	keys    [1][]byte
-	hasKey  bool
+	exchange exchange
+	onlyCall [1]call
+	client   *Client
+	handler  Handler
+	keys     [1][]byte
+	hasKey   bool
+	// update is nil during the first read, and during a first commit that restoreUpdate can continue.
+	update *update
+	// result is that of the update that has sent such a commit.
+	result Result
 	// These are method values, which are allocated once.
 	onRead, onCommit func()
 }
 
-func (u *update) tryStartRead() bool {
+var submissionPool sync.Pool
+
+func init() {
+	submissionPool.New = func() any {
+		s := new(submission)
+		s.exchange.calls, s.exchange.submission, s.onRead, s.onCommit = s.onlyCall[:0], s, s.handleRead, s.handleCommit
+		return s
+	}
+}
+
+// startUpdate begins the first attempt, which uses the exchange of s.
+func (s *submission) startUpdate() {
+	s.update = s.client.acquireUpdate(s.exchange.ctx)
+	s.update.startAttempt()
+	s.update.attempt.reader.exchange = &s.exchange
+}
+
+func (s *submission) tryStartRead() bool {
 	scratch := getScratchPool.Get().(*getScratch)
 	defer scratch.release()
-	u.attempt.reader.buildGet(scratch, u.keys[:])
-	shard := u.client.ShardOfKey(u.keys[0])
-	selected := u.client.pool.routes.Load().findRoute(destination{shard: shard})
+	source := s.client.newUpdateReader()
+	source.buildGet(scratch, s.keys[:])
+	// handleRead records the unconfirmed rows of the response.
+	scratch.get.DefersStandbyWait = true
+	shard := s.client.ShardOfKey(s.keys[0])
+	selected := s.client.pool.routes.Load().findRoute(destination{shard: shard})
 	if selected.conn != nil {
-		u.exchange.onComplete = u.onRead
-		u.attempt.reader.startRequest(&u.exchange, selected, shard, &scratch.request, &scratch.point)
+		s.exchange.onComplete = s.onRead
+		source.startRequest(&s.exchange, selected, shard, &scratch.request, &scratch.point)
 	}
 	return selected.conn != nil
 }
 
-func (u *update) handleRead() {
-	switch response, failure := u.exchange.calls[0].getResult(); {
+func (s *submission) handleRead() {
+	s.startUpdate()
+	switch response, failure := s.exchange.calls[0].getResult(); {
 	case failure == nil && len(response.Get.Values) == 1:
 		stored := response.Get.Values[0]
 		value := Value{Data: slices.Clip(stored.Value), Found: stored.Found, Version: Timestamp(stored.Version)}
-		u.attempt.reader.adoptReadPoint(response.Get.ReadPoint)
-		u.attempt.reader.recordUnconfirmedRows(response)
-		u.attempt.recordRead(u.keys[0], value)
-		u.buildAndCommit(value)
+		s.update.attempt.reader.adoptReadPoint(response.Get.ReadPoint)
+		s.update.attempt.reader.recordUnconfirmedRows(response)
+		s.update.attempt.recordRead(s.keys[0], value)
+		s.buildAndCommit(value)
 	case failure == nil || failure == errUnconfirmed:
-		u.attempt.reader.avoidsDirectRead = true
-		go u.restartBlocking()
+		s.update.attempt.reader.avoidsDirectRead = true
+		go s.restartBlocking()
 	default:
-		go u.continueBlocking(func(*exchange) *Error { return failure })
+		go s.continueBlocking(func(*exchange) *Error { return failure })
 	}
 }
 
-func (u *update) buildAndCommit(value Value) {
-	u.exchange.onComplete = u.onCommit
+func (s *submission) buildAndCommit(value Value) {
+	u := s.update
+	s.exchange.onComplete = s.onCommit
 	switch {
-	case u.runFunction(func(txn *Txn) error { return u.buildWrites(value, txn) }):
-		if keys, conflict := u.findHotOverwrites(); len(keys) > 0 || conflict != nil || !u.tryStartCommit(&u.exchange) {
-			go u.continueBlocking(u.lockAndCommit)
+	case u.runFunction(func(txn *Txn) error { return s.buildWrites(value, txn) }):
+		if keys, conflict := u.findHotOverwrites(); len(keys) > 0 || conflict != nil || !s.tryStartCommit() {
+			go s.continueBlocking(u.lockAndCommit)
 		}
 	case u.failure != nil || u.hasUnprovenRead() || u.attempt.needsStandbyForReads():
-		go u.continueBlocking(func(*exchange) *Error { return u.failure })
+		go s.continueBlocking(func(*exchange) *Error { return u.failure })
 	default:
-		u.finishSubmission()
+		s.finish(u.result, u.err)
 	}
 }
 
 // buildWrites lets the handler fill the writes of txn, which it may do by assigning another OneShot.
-func (u *update) buildWrites(value Value, txn *Txn) error {
-	err := u.handler.Build(value, &txn.writes)
+func (s *submission) buildWrites(value Value, txn *Txn) error {
+	err := s.handler.Build(value, &txn.writes)
 	txn.writes.unshareMemory()
 	return err
 }
 
-func (u *update) handleCommit() {
-	u.result.CommitTimestamp, u.result.Durability = findCommitTimestamp(u.exchange.calls), findDurability(u.exchange.calls)
-	if u.result.CommitTimestamp == 0 || checkDurability(&u.commit, u.result.Durability) != nil {
-		go u.continueBlocking(u.finishCommit)
+// tryStartCommit is the start of committer.runCommit. It returns false if that would block.
+func (s *submission) tryStartCommit() bool {
+	u := s.update
+	selected, found := u.tryIdentifyCommit()
+	if !found {
+		return false
+	}
+	// Another goroutine may continue s as soon as the commit is sent.
+	if s.exchange.keepsRequest = u.isDescribedByCommit(); s.exchange.keepsRequest {
+		s.update, s.result = nil, u.result
+		defer u.release()
+	}
+	u.sendCommit(&s.exchange, selected)
+	return true
+}
+
+// isDescribedByCommit reports whether the first attempt of a Submit is small, and has no state beyond its commit and its result.
+func (u *update) isDescribedByCommit() bool {
+	return u.byteCount <= maxSmallCommitBytes && u.locks.owner == 0 && !u.hasRanges() && !u.attempt.needsStandbyForReads() &&
+		u.commit.Durability == pb.Durability_DURABILITY_UNSPECIFIED
+}
+
+// restoreUpdate gives s an update in the state of the one that has sent its commit.
+func (s *submission) restoreUpdate() {
+	s.startUpdate()
+	u := s.update
+	// The generated encoder has written the Request, whose only field is the commit.
+	field, _, _ := grpccodec.CutField(s.exchange.keptRequest)
+	_ = u.commit.UnmarshalVT(field.Bytes)
+	u.attempt.reader.binding, u.attempt.readKeys, u.attempt.writes.mutations = u.commit.ReadPoint.Binding, u.commit.ReadKeys, u.commit.Mutations
+	u.result, u.priority, u.hasOwnReadPoint = s.result, u.commit.Priority, s.hasKey
+}
+
+func (s *submission) handleCommit() {
+	if s.update != nil {
+		s.result = s.update.result
+	}
+	s.result.CommitTimestamp, s.result.Durability = findCommitTimestamp(s.exchange.calls), findDurability(s.exchange.calls)
+	if s.result.CommitTimestamp != 0 && (s.update == nil || checkDurability(&s.update.commit, s.result.Durability) == nil) {
+		s.finish(s.result, nil)
 		return
 	}
-	u.finishSubmission()
+	if s.update == nil {
+		s.restoreUpdate()
+	}
+	go s.continueBlocking(s.update.finishCommit)
 }
 
 // continueBlocking takes the first attempt's failure from lastStep, and runs any further attempts.
-func (u *update) continueBlocking(lastStep func(*exchange) *Error) {
-	u.exchange.onComplete = nil
-	if u.failure = lastStep(&u.exchange); u.finishAttempt() {
-		u.finishSubmission()
+func (s *submission) continueBlocking(lastStep func(*exchange) *Error) {
+	u := s.update
+	s.exchange.onComplete, s.exchange.keepsRequest = nil, false
+	if u.failure = lastStep(&s.exchange); u.finishAttempt() {
+		s.finish(u.result, u.err)
 	} else {
-		u.restartBlocking()
+		s.restartBlocking()
 	}
 }
 
-func (u *update) restartBlocking() {
-	u.exchange.onComplete = nil
+func (s *submission) restartBlocking() {
+	u := s.update
 	u.runAttempts(func(txn *Txn) (err error) {
 		var value Value
-		if u.hasKey {
-			if value, err = txn.Get(u.keys[0]); err != nil {
+		if s.hasKey {
+			if value, err = txn.Get(s.keys[0]); err != nil {
 				return err
 			}
 		}
-		return u.buildWrites(value, txn)
+		return s.buildWrites(value, txn)
 	})
-	u.finishSubmission()
+	s.finish(u.result, u.err)
 }
 
-// finishSubmission releases u first, so that a transaction which the handler submits finds it in the CPU cache.
-func (u *update) finishSubmission() {
-	handler, result, err := u.handler, u.result, u.err
-	u.release()
+// finish releases s first, so that a transaction which the handler submits finds it in the CPU cache.
+func (s *submission) finish(result Result, err error) {
+	if s.update != nil {
+		s.update.release()
+	}
+	handler := s.handler
+	s.update, s.handler = nil, nil
+	s.exchange.reset()
+	submissionPool.Put(s)
 	handler.Finish(result, err)
 }

@@ -81,6 +81,23 @@ func TestSubmitResolvesLostReplyWithWholeRequest(t *testing.T) {
 	}
 }
 
+// A large commit keeps its update, and a small one has it restored from the request.
+func TestSubmitLocksTheOverwrittenKeyAfterAConflict(t *testing.T) {
+	for _, valueBytes := range []int{1, maxSmallCommitBytes} {
+		key := []byte("source")
+		cluster, db := startScriptedClient(t, failCommits(1, &pb.Error{Code: pb.Error_CONFLICT, Key: key}))
+		result, err := submitAndWait(newTestContext(t), db, key, func(_ Value, writes *OneShot) error {
+			writes.Put(key, make([]byte, valueBytes))
+			return nil
+		})
+		require.NoError(t, err)
+		requireEqual(t, "AttemptCount", result.AttemptCount, 2)
+		commits := cluster.listRequests(isCommit)
+		requireEqual(t, "the retry has a lock", commits[1].Commit.LockOwner != 0, true)
+		requireEqual(t, "priority of the retry", commits[1].Commit.Priority, commits[0].Commit.Priority)
+	}
+}
+
 func TestSubmitRetriesAbortedAttemptOnly(t *testing.T) {
 	cluster, db := startScriptedClient(t, loseFirstCommit(lossModes["broken stream"], &pb.Response{Resolve: &pb.ResolveResponse{}}))
 	result, err := submitAndWait(newTestContext(t), db, nil, buildCopy)

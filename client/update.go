@@ -31,11 +31,12 @@ func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Res
 	return u.result, u.err
 }
 
+// maxSmallCommitBytes bounds the keys and values whose memory is kept for reuse without a check.
+const maxSmallCommitBytes = 4 << 10
+
 // update is one read-write transaction. Update calls its steps in a loop, and Submit from the responses.
 type update struct {
-	// The end of a successful Submit uses only exchange, submission, err, locks.owner and the end of committer.
 	exchange exchange
-	submission
 	// The attempt has a failure that may be retried, or a final error, or neither.
 	failure *Error
 	err     error
@@ -67,11 +68,9 @@ func (u *update) release() {
 		u.locks.release(u.client)
 	}
 	// Most of u has left the CPU cache since the commit was sent, and the next transaction loads it anyway.
-	const maxStaleBytes = 4 << 10
-	if u.isStale = u.result.CommitTimestamp != 0 && u.byteCount <= maxStaleBytes; !u.isStale {
+	if u.isStale = u.result.CommitTimestamp != 0 && u.byteCount <= maxSmallCommitBytes; !u.isStale {
 		u.reset()
 	}
-	u.handler = nil
 	u.exchange.reset()
 	updatePool.Put(u)
 }
@@ -89,11 +88,15 @@ func (u *update) runAttempts(fn func(*Txn) error) {
 	}
 }
 
+// newUpdateReader returns the reader of a first attempt, without the pointers into its update.
+func (c *Client) newUpdateReader() reader {
+	return reader{client: c, mayBind: true, mayReadPendingWrites: c.config.ReadPendingWrites}
+}
+
 func (u *update) startAttempt() {
-	source := reader{
-		client: u.client, exchange: &u.exchange, locks: &u.locks, hasUnconfirmedRows: &u.attempt.hasUnconfirmedRows,
-		mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites, avoidsDirectRead: u.attempt.reader.avoidsDirectRead,
-	}
+	source := u.client.newUpdateReader()
+	source.exchange, source.locks, source.hasUnconfirmedRows = &u.exchange, &u.locks, &u.attempt.hasUnconfirmedRows
+	source.mayReadPendingWrites, source.avoidsDirectRead = u.mayReadPendingWrites, u.attempt.reader.avoidsDirectRead
 	if u.failureCount > 0 {
 		u.attempt.reset()
 		u.commit, u.failure, u.err, source.isRetry = pb.CommitRequest{}, nil, nil, true
