@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"runtime/debug"
+	"slices"
 	"testing"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -127,4 +129,20 @@ func TestReadThatTheGatewayTakesOverIsNotReused(t *testing.T) {
 		requireEqual(t, "FinishRead", h.gateway.Bypass.FinishRead(newDirectResult(read, h.epoch.Timestamp()), h.env.Now()), true)
 	}
 	requireEqual(t, "the message in the worker's mailbox", delayed.String(), expected)
+}
+
+func TestSteadyCommitAllocatesOnlyForItsMessages(t *testing.T) {
+	d := newFreightDriver(t, true)
+	d.runRound()
+	// A commit has a list of read keys or of conditions. One across shards also has its participants and its decisions.
+	const maxAllocationsPerCommit = 3
+	if count := testing.AllocsPerRun(20, d.runRound) / freightCommitCount; count > maxAllocationsPerCommit && !isRaceDetectorEnabled() {
+		t.Errorf("a commit takes %.1f allocations, expected at most %d", count, maxAllocationsPerCommit)
+	}
+}
+
+// isRaceDetectorEnabled reports whether pools drop their elements at random.
+func isRaceDetectorEnabled() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
