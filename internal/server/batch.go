@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -84,9 +85,12 @@ type batchStream struct {
 	// staged holds the responses of the gateway's current batch, and belongs to its loop.
 	staged        []sizedResponse
 	publishStaged func()
+	// stagedChunk and readyChunk are the last chunks of staged and ready, or nil. Further packed responses go there.
+	stagedChunk *packedResponses
 
-	mutex sync.Mutex
-	ready []sizedResponse
+	mutex      sync.Mutex
+	ready      []sizedResponse
+	readyChunk *packedResponses
 	// sampleTime is when a random element of ready was added.
 	sampleTime  time.Duration
 	unsentBytes int
@@ -103,7 +107,7 @@ func (f *frontend) serveBatch(stream *limitedStream) error {
 	b.publishStaged = func() {
 		b.publish(b.staged)
 		clear(b.staged)
-		b.staged = b.staged[:0]
+		b.staged, b.stagedChunk = b.staged[:0], nil
 	}
 	stream.onProgress = func() {
 		b.hasProgress.Store(true)
@@ -164,7 +168,7 @@ func (b *batchStream) close() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.account.addBytes(-b.unsentBytes)
-	b.ready, b.unsentBytes, b.isClosed = nil, 0, true
+	b.ready, b.readyChunk, b.unsentBytes, b.isClosed = nil, nil, 0, true
 }
 
 // exceedsShareLocked reports whether the caller has used up its share of the budget, and the stream has more than its own.
@@ -283,7 +287,7 @@ func (b *batchStream) publish(responses []sizedResponse) {
 		if b.isSendBlocked {
 			next.detach()
 		}
-		b.ready = append(b.ready, next)
+		b.ready, b.readyChunk = append(b.ready, next), cmp.Or(next.packed, b.readyChunk)
 		b.unsentBytes += next.byteCount
 	}
 	b.account.addBytes(b.unsentBytes - chargedBytes)
@@ -338,7 +342,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 			pacer.Wait(b.frontend.runtime.GetFlushIntervals().Write, b.urgentWakeup)
 		}
 		b.mutex.Lock()
-		taken, b.ready, b.isSendBlocked = b.ready, taken[:0], false
+		taken, b.ready, b.readyChunk, b.isSendBlocked = b.ready, taken[:0], nil, false
 		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.sampleTime, countResponses(taken))
 		b.mutex.Unlock()
 		for remaining := taken; len(remaining) > 0 || b.hasProgress.Load() || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {

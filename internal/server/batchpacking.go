@@ -30,8 +30,9 @@ type packedResponses struct {
 
 var packedChunkPool = sync.Pool{New: func() any { return &packedResponses{encoded: make([]byte, 0, packedChunkBytes)} }}
 
+// hasRoom returns false for a nil chunk.
 func (p *packedResponses) hasRoom(byteCount int) bool {
-	return len(p.encoded)+byteCount <= cap(p.encoded)
+	return p != nil && len(p.encoded)+byteCount <= cap(p.encoded)
 }
 
 // appendResponse encodes response, which takes at most maxBytes with its tag and its length. buffer must have the capacity for that many.
@@ -53,20 +54,17 @@ func (p *packedResponses) release() {
 func (b *batchStream) stageCommit(response *pb.Response) {
 	const envelopeBytes = 32
 	maxBytes := response.Commit.SizeVT() + envelopeBytes
-	if len(b.staged) == 0 || !b.staged[len(b.staged)-1].canPack(maxBytes) {
-		b.staged = append(b.staged, newChunk())
+	if !b.stagedChunk.hasRoom(maxBytes) {
+		b.staged, b.stagedChunk = appendChunk(b.staged)
 	}
-	chunk := b.staged[len(b.staged)-1].packed
+	chunk := b.stagedChunk
 	chunk.encoded, chunk.count = appendResponse(chunk.encoded, response, maxBytes), chunk.count+1
 }
 
-// newChunk returns an empty element for packed responses.
-func newChunk() sizedResponse {
-	return sizedResponse{packed: packedChunkPool.Get().(*packedResponses), byteCount: packedChunkBytes}
-}
-
-func (r *sizedResponse) canPack(byteCount int) bool {
-	return r.packed != nil && r.packed.hasRoom(byteCount)
+// appendChunk adds an element for packed responses, and returns its empty chunk.
+func appendChunk(elements []sizedResponse) ([]sizedResponse, *packedResponses) {
+	chunk := packedChunkPool.Get().(*packedResponses)
+	return append(elements, sizedResponse{packed: chunk, byteCount: packedChunkBytes}), chunk
 }
 
 // ReplyWithValue implements gateway.ReadSink.
@@ -93,7 +91,8 @@ func (b *batchStream) tryPublishResult(encoded []byte) bool {
 		if wasEmpty {
 			b.sampleTime = b.frontend.runtime.Now()
 		}
-		b.ready, b.unsentBytes = append(b.ready, newChunk()), b.unsentBytes+packedChunkBytes
+		b.ready, b.readyChunk = appendChunk(b.ready)
+		b.unsentBytes += packedChunkBytes
 		b.account.addBytes(packedChunkBytes)
 		hasRoom = b.tryMergeLocked(encoded, 1)
 	}
@@ -104,13 +103,13 @@ func (b *batchStream) tryPublishResult(encoded []byte) bool {
 	return hasRoom
 }
 
-// tryMergeLocked copies count encoded responses into the last element of b.ready, if that has room. It is charged already.
+// tryMergeLocked copies count encoded responses into b.readyChunk, if that has room. It is charged already.
 func (b *batchStream) tryMergeLocked(encoded []byte, count int) bool {
-	if len(b.ready) == 0 || !b.ready[len(b.ready)-1].canPack(len(encoded)) {
+	chunk := b.readyChunk
+	if !chunk.hasRoom(len(encoded)) {
 		return false
 	}
-	last := b.ready[len(b.ready)-1].packed
-	last.encoded, last.count = append(last.encoded, encoded...), last.count+count
+	chunk.encoded, chunk.count = append(chunk.encoded, encoded...), chunk.count+count
 	return true
 }
 
