@@ -10,7 +10,7 @@ At saturation with 16 shards, a primary spent a third of its CPU on the request 
 | The gateway's loop | 7.8 | 5.7 |
 | Encoding and sending responses | 2.2 | 1.0, and 1.0 on the workers |
 | gRPC's own goroutines | 2.6 | 2.4 |
-| Reads and prefetches on the workers | 6.1 | 5.5 |
+| Reads and prefetches on the workers | 6.0 | 5.2 |
 | Encoding and decoding all messages between nodes | 2.0 | 2.2 |
 | **The primary's µs per commit** | 75 | 62 to 72 |
 
@@ -78,7 +78,7 @@ The generator's whole CPU did not fall measurably at that rate, where sockets an
 ## What stands in the way
 
 The benchmark's 3 µs take about 8 in a node. The difference is probably cache misses and cold branches: a commit's slot and prepares are 30 cache lines, which pass through two or three cores.
-No function of these stages takes more than 0.6% of a node's CPU.
+No function of the streams or the gateway takes more than 0.6% of a node's CPU.
 
 The gateway's loop takes 5.7% of a saturated node, so by that share it fills one core of 17. A larger node needs the last option above, or several gateways.
 
