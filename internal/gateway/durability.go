@@ -83,7 +83,10 @@ func (s *services) isDurable(call *Call, t *transaction) bool {
 func (s *services) findPrepares(call *Call) ([]wire.Prepare, bool) {
 	if resolve, isResolve := call.operation.(*resolveOperation); isResolve && resolve.request != nil {
 		plan, err := planning.Planner{ShardCount: len(s.router.routes), IsInternal: true}.PlanCommit(resolve.request)
-		return plan.Prepares, err == nil
+		if err != nil {
+			return nil, false
+		}
+		return plan.Prepares, true
 	} else if isResolve {
 		call = resolve.origin
 	}

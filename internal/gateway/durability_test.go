@@ -120,6 +120,17 @@ func TestResolveWaitsForStandby(t *testing.T) {
 	}
 }
 
+func TestResolveOfAnInvalidRequestSurvivesADurablePrefix(t *testing.T) {
+	h := newHarnessWithStandby(t)
+	_, request := h.newCommit(0)
+	request.Commit.Mutations[0].Amount = 1
+	result := h.submit(newResolve(request))
+	query := takeMessages[*wire.Query](h, 1)[0].Message
+	h.deliverDurableVote(transactionKey{query.TxnID(), kv.Fingerprint(query.Fingerprint)}, 0, aborted, 0, 0)
+	requireEqual(t, "the response is a resolution", result.GetResolve() != nil, true)
+	requireEqual(t, "committed", result.Resolve.Committed, false)
+}
+
 func TestRepeatableCommitReportsDurabilityOfResolution(t *testing.T) {
 	h := newHarnessWithStandby(t)
 	key, request := h.newCommit(0)
