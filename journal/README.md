@@ -13,7 +13,7 @@ and its [glossary](../docs/reference/glossary.md) has today's terms. Older entri
 | Overload and limits | [Admission](admission.md), [the send window](send-window.md), [a hot shard](hot-shard.md), [hysteresis in shedding](shedding-hysteresis.md), [balancing leaders](leader-balancing.md), [limits on requests](request-limits.md), [prefixes and fairness between callers](fairness-between-callers.md), [what the limits on callers leave open](access-limits.md), [bounds on memory and disk](memory-and-disk-bounds.md), [the write path's memory](memory-reserve.md) |
 | Standby site | [The cut](cut.md), [spikes of the lag](standby-lag.md), [refills](standby-refill.md), [refills on a limited link](refill-pacing.md), [standby machines](standby-machines.md), [outage logs](outage-logs.md), [what remains of its limits](standby-limits.md), [one policy for the lag limit](limit-policy.md), [a standby node's restart](standby-restart.md), [failover and reconciliation](failover.md), [one arbiter record](arbiter.md), [its limits](arbiter-limits.md), [the witness](witness.md), [automatic failover](automatic-failover.md), [the order of reconciliation](reconciliation-order.md), [applying only unaffected entries](unaffected-entries.md), [the bytes of a rejoin](rejoin-bytes.md), [common history](common-history.md), [proofs about lost history](history-proofs.md), [no fork below the confirmed cut](confirmed-cut.md), [undecided prepares](undecided-prepares.md), [missing proofs](missing-proofs.md), [the digest window](digest-window.md), [staging a refill before a removal](staged-removal.md) |
 | Node failures | [Failure detector](failure-detector.md), [forwarding around failed links](forwarding.md), [old and damaged disks](old-disks.md), [observers](observers.md), [the limits of a start](startup-limits.md), [a reverted former majority](former-majority.md), [quorum recovery](reforming.md), [`site detach`](detach.md), [what may delete a replica](false-evidence.md), [a rolled-back majority](rolled-back-majority.md), [slow disks](slow-disk.md), [slow networks](slow-network.md), [a returning node](returning-node.md), [re-replication](rereplication.md) |
-| Storage | [Layout](storage-layout.md), [partitioned tiers](partitioned-tiers.md), [write-ahead log](write-ahead-log.md), [disk priority](disk-priority.md), [slow seconds](slow-seconds.md), [the log as the value store](value-log.md), [row cache](row-cache.md), [cold lookups](cold-lookups.md), [short scans](short-scans.md), [deleted rows](deleted-rows.md), [pinned snapshots](pinned-snapshots.md), [codec faults](codec-faults.md), [cost per commit](storage-cost.md) |
+| Storage | [Layout](storage-layout.md), [partitioned tiers](partitioned-tiers.md), [write-ahead log](write-ahead-log.md), [disk priority](disk-priority.md), [slow seconds](slow-seconds.md), [the log as the value store](value-log.md), [row cache](row-cache.md), [cold lookups](cold-lookups.md), [short scans](short-scans.md), [deleted rows](deleted-rows.md), [pinned snapshots](pinned-snapshots.md), [codec faults](codec-faults.md), [cost per commit](storage-cost.md), [applying records](applying-records.md) |
 | Node failures | [Failure detector](failure-detector.md), [forwarding around failed links](forwarding.md), [old and damaged disks](old-disks.md), [observers](observers.md), [the limits of a start](startup-limits.md), [a reverted former majority](former-majority.md), [quorum recovery](reforming.md), [`site detach`](detach.md), [what may delete a replica](false-evidence.md), [a rolled-back majority](rolled-back-majority.md), [slow disks](slow-disk.md), [slow networks](slow-network.md), [slow machines](slow-machines.md), [a returning node](returning-node.md), [re-replication](rereplication.md) |
 | Storage | [Layout](storage-layout.md), [partitioned tiers](partitioned-tiers.md), [write-ahead log](write-ahead-log.md), [disk priority](disk-priority.md), [slow seconds](slow-seconds.md), [the log as the value store](value-log.md), [row cache](row-cache.md), [cold lookups](cold-lookups.md), [short scans](short-scans.md), [pinned snapshots](pinned-snapshots.md), [codec faults](codec-faults.md), [cost per commit](storage-cost.md) |
 | Storage | [Layout](storage-layout.md), [partitioned tiers](partitioned-tiers.md), [write-ahead log](write-ahead-log.md), [disk priority](disk-priority.md), [slow seconds](slow-seconds.md), [slow phases of the disk](slow-disk-phases.md), [the log as the value store](value-log.md), [row cache](row-cache.md), [cold lookups](cold-lookups.md), [short scans](short-scans.md), [deleted rows](deleted-rows.md), [pinned snapshots](pinned-snapshots.md), [codec faults](codec-faults.md), [cost per commit](storage-cost.md) |

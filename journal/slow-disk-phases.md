@@ -36,6 +36,19 @@ The first step divided a host's memory by replicas, so that a primary got 16 GiB
 | Late checkpoints caught up at 1.8 times the rate of commits, so a slow phase began with 2.2 GB of deltas instead of 1.7. | They catch up at 2.7 times. |
 | The first stall of a slow phase cost 62 to 86 ms in run 6, and 66 to 128 ms in run 4. | The margin is 0.8 ms. |
 
+A second machine had a busy host. The rates then rarely reached the catch-up's in a fast phase, since each pause of the machine stopped them for a second. So the delay now starts at 125 ms, and doubles while congestion recurs.
+Its deltas also stayed above 75% of their budget for long, from which followers passed all entries through their workers. That now starts only within 128 MiB of a worker's bound. Neither change was timed by itself.
+
+| Run on that host | Steal | Window | p50 | p99 | Misses |
+|---|---|---|---|---|---|
+| With CPU profiles | 1.8% | 50 s | 23 | 60 | 0 |
+| Default flags | 5.6% | 300 s | 29 | Over 30,000 | 824,729 |
+| 384 MiB of retained log | 14.0% | 150 s | 122 | Over 30,000 | 1,266,962 |
+| Checkpoints keep 12% of the log's rate | 8.1% | 150 s | 67 | Over 30,000 | 930,520 |
+| 180,000 commits/s | 2.2% | 60 s | 676 | Over 30,000 | 521,236 |
+
+These also had [passes](node-pass.md) of 2 ms, and skipped the verifier. They say nothing about the two variants. At 180,000/s the logs alone write 270 MB/s, and the window began with 3.7 GB of deltas from the bulk load.
+
 I had expected a longer checkpoint interval to help, since it writes less. It saved no measurable bytes, because few rows are overwritten within 24 s, and it took the memory that slow phases need.
 
 ## Where the bytes go

@@ -135,6 +135,13 @@ func (b *budgets) isUnderPressure() bool { return b.usedDeltaBytes > b.deltaByte
 
 func (b *budgets) isNearlyFull() bool { return b.isDiskSpaceLow || b.usedDeltaBytes > b.deltaBytes/4*3 }
 
+// mustAdmitAppends reports whether a follower that catches up could exceed the budget before the next measurement.
+// A large budget is also nearly full during a slow phase of the disk, when the delay of admitAppend hurts most.
+func (b *budgets) mustAdmitAppends() bool {
+	const maxAppendedBytesPerMeasurement = 128 << 20
+	return b.isDiskSpaceLow || b.isNearlyFull() && b.deltaBytes-b.usedDeltaBytes < maxAppendedBytesPerMeasurement
+}
+
 // isCheckpointUrgent reports whether checkpoints must run at full speed, whatever that costs in latency.
 func (b *budgets) isCheckpointUrgent() bool {
 	return b.isDiskSpaceLow || b.isDeltaAlmostFull()

@@ -68,3 +68,13 @@ func TestLateCheckpointsCatchUpAtBoundedRate(t *testing.T) {
 		requireEqual(t, fmt.Sprintf("the span of a round %v after the last checkpoint", age), c.getSpan(), expected)
 	}
 }
+
+func TestAppendsBypassAdmissionWhileMemoryRemains(t *testing.T) {
+	for _, test := range []struct {
+		budgetMiB, usedMiB int
+		expected           bool
+	}{{100, 70, false}, {100, 80, true}, {1000, 800, false}, {1000, 900, true}} {
+		b := budgets{deltaBytes: test.budgetMiB << 20, usedDeltaBytes: test.usedMiB << 20}
+		requireEqual(t, fmt.Sprintf("mustAdmitAppends for %+v", test), b.mustAdmitAppends(), test.expected)
+	}
+}

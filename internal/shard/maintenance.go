@@ -87,7 +87,7 @@ func (w *Worker) runMaintenance() {
 
 // updateAppender makes all entries pass admitAppend while memory is short.
 func (w *Worker) updateAppender() {
-	if w.budgets.isNearlyFull() {
+	if w.budgets.mustAdmitAppends() {
 		w.host.SetAppender(nil)
 	} else {
 		w.host.SetAppender(w.config.Appender)

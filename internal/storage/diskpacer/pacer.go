@@ -36,8 +36,9 @@ const (
 	logAveragingTime   = 2 * time.Second
 
 	// A slow phase of a disk lasts for seconds, and each attempt to exceed its rate stalls the log again.
-	// So the rates rise only recoveryDelay after the last congestion, unless memory is short.
-	recoveryDelay = time.Second
+	// So the rates rise only after a delay, unless memory is short. It starts low, because an isolated
+	// congestion may be a pause of the machine, and doubles if the next follows within maxRecoveryDelay of its end.
+	minRecoveryDelay, maxRecoveryDelay = 125 * time.Millisecond, time.Second
 )
 
 // Pacer is safe for concurrent use.
@@ -50,8 +51,9 @@ type Pacer struct {
 	latencies      congestionDetector
 	intervalStart  time.Time
 	congestionTime time.Duration
-	// recoveryStart is when the rates may rise again.
+	// recoveryStart is when the rates may rise again, recoveryDelay after the last congestion.
 	recoveryStart time.Time
+	recoveryDelay time.Duration
 	// logRate is in bytes per second, without the logBytes of the current interval.
 	logRate  float64
 	logBytes int
@@ -126,7 +128,8 @@ func (p *Pacer) adjustRates(now time.Time) {
 	case isCongested:
 		p.checkpoints.lowerRate(elapsed, max(minCheckpointShare*p.logRate, minRate))
 		p.compactions.lowerRate(elapsed, minRate)
-		p.congestionTime, p.recoveryStart = min(p.congestionTime+elapsed, maxCongestionTime), now.Add(recoveryDelay)
+		p.congestionTime = min(p.congestionTime+elapsed, maxCongestionTime)
+		p.delayRecovery(now)
 	case now.Before(p.recoveryStart) && p.getPressure() < minPressure:
 		p.checkpoints.keepRate()
 		p.compactions.keepRate()
@@ -140,6 +143,13 @@ func (p *Pacer) adjustRates(now time.Time) {
 		p.congestionTime = max(p.congestionTime-recoveryFactor*elapsed, 0)
 	}
 	p.intervalStart = now
+}
+
+func (p *Pacer) delayRecovery(now time.Time) {
+	if p.recoveryDelay = min(2*p.recoveryDelay, maxRecoveryDelay); now.Sub(p.recoveryStart) > maxRecoveryDelay {
+		p.recoveryDelay = minRecoveryDelay
+	}
+	p.recoveryStart = now.Add(p.recoveryDelay)
 }
 
 // updateMeanRate returns a moving average over averagingTime, after byteCount bytes in elapsed.

@@ -181,3 +181,22 @@ func TestCheckpointsKeepShareOfLogRateThroughRepeatedSlowPhases(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestIsolatedStallsDelayCheckpointsOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		disk := startDisk(ctx, fastWrite)
+		const stallCount, stallInterval = 20, 3 * time.Second
+		for range stallCount {
+			disk.logLatency.Store(int64(300 * time.Millisecond))
+			time.Sleep(time.Millisecond)
+			disk.logLatency.Store(int64(fastWrite))
+			time.Sleep(stallInterval)
+		}
+		if rate := float64(disk.backgroundBytes.Load()) / mebibyte / (stallCount * stallInterval).Seconds(); rate < 220 {
+			t.Errorf("with a stall every %v, checkpoints write %.0f MiB/s, expected at least 220 of 250", stallInterval, rate)
+		}
+		cancel()
+		time.Sleep(time.Second)
+	})
+}
