@@ -34,6 +34,8 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrPermissionDenied reports missing or insufficient credentials.
 	ErrPermissionDenied = errors.New("permission denied")
+	// ErrImmutable reports that the row of Error.Key is within the immutable period of its prefix. It also matches ErrPermissionDenied.
+	ErrImmutable = fmt.Errorf("%w", ErrPermissionDenied)
 	// ErrHistoryExpired reports that the position of a Watch is older than the change history.
 	ErrHistoryExpired = errors.New("change history expired")
 	// ErrHistoryDiverged reports that the position of a Watch is above a fork or in another history.
@@ -153,6 +155,9 @@ func convertServerError(failure *pb.Error) *Error {
 	if !known {
 		// An unknown code says nothing about the outcome of a commit.
 		return &Error{Kind: ErrUnavailable, Message: fmt.Sprintf("error code %d: %s", failure.Code, failure.Message), replyLost: true}
+	}
+	if failure.Immutable {
+		kind = ErrImmutable
 	}
 	if failure.NotPrepared {
 		// The client never repeats a commit, so it need not allow for an earlier call. It does resolve the other calls of an attempt.

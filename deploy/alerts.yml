@@ -97,6 +97,19 @@ groups:
         annotations:
           summary: "The outage logs of site {{ $labels.site }} have used {{ $value | humanizePercentage }} of the budget at which writes stop."
 
+      - alert: PlimsollExpiryBehind
+        expr: max(plimsoll_expiry_delay_seconds) > 12 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "Expiry is {{ $value | humanizeDuration }} behind. Pending reconciliation entries, an unfinished restore and overload pause it."
+
+      - alert: PlimsollClockUnconfirmed
+        expr: max(plimsoll_unconfirmed_clock_seconds) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Expiry by JSON times ignores a clock jump of {{ $value | humanizeDuration }}. If the clocks are right, run plimsoll policy confirm-clock."
+
       # This rule also fires for a week after the process has disappeared.
       - alert: PlimsollBackupBehind
         expr: time() - max(max_over_time(plimsoll_backup_restorable_timestamp_seconds[7d])) > 60

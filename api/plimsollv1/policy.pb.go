@@ -114,9 +114,11 @@ func (x *Policy) GetHistoryMs() uint64 {
 type SetPolicyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its settings replace those of the prefix. Those that it leaves zero stay as they are.
-	Policy        *Policy `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Policy *Policy `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	// Permits a shorter ttl_ms or immutable_ms, or another ttl_field. The audit log records it.
+	ConfirmShortening bool `protobuf:"varint,2,opt,name=confirm_shortening,json=confirmShortening,proto3" json:"confirm_shortening,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SetPolicyRequest) Reset() {
@@ -154,6 +156,13 @@ func (x *SetPolicyRequest) GetPolicy() *Policy {
 		return x.Policy
 	}
 	return nil
+}
+
+func (x *SetPolicyRequest) GetConfirmShortening() bool {
+	if x != nil {
+		return x.ConfirmShortening
+	}
+	return false
 }
 
 type SetPolicyResponse struct {
@@ -211,8 +220,12 @@ func (x *SetPolicyResponse) GetDurability() Durability {
 }
 
 type RemovePolicyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Permits the removal of immutable_ms, or of ttl_field without ttl_ms. The audit log records it.
+	ConfirmShortening bool `protobuf:"varint,2,opt,name=confirm_shortening,json=confirmShortening,proto3" json:"confirm_shortening,omitempty"`
+	// The names of the fields of Policy to remove. ttl_ms includes ttl_field. None means all.
+	Settings      []string `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +263,20 @@ func (*RemovePolicyRequest) Descriptor() ([]byte, []int) {
 func (x *RemovePolicyRequest) GetPrefix() []byte {
 	if x != nil {
 		return x.Prefix
+	}
+	return nil
+}
+
+func (x *RemovePolicyRequest) GetConfirmShortening() bool {
+	if x != nil {
+		return x.ConfirmShortening
+	}
+	return false
+}
+
+func (x *RemovePolicyRequest) GetSettings() []string {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -347,9 +374,11 @@ func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
 type ListPoliciesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ascending by prefix.
-	Policies      []*Policy `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Policies []*Policy `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	// How far the site's clocks have jumped ahead of the time with which a ttl_field is compared. See ConfirmClock.
+	UnconfirmedClockMs uint64 `protobuf:"varint,2,opt,name=unconfirmed_clock_ms,json=unconfirmedClockMs,proto3" json:"unconfirmed_clock_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListPoliciesResponse) Reset() {
@@ -389,6 +418,94 @@ func (x *ListPoliciesResponse) GetPolicies() []*Policy {
 	return nil
 }
 
+func (x *ListPoliciesResponse) GetUnconfirmedClockMs() uint64 {
+	if x != nil {
+		return x.UnconfirmedClockMs
+	}
+	return 0
+}
+
+type ConfirmClockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's time. The site's must be within a minute of it.
+	UnixMs        int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmClockRequest) Reset() {
+	*x = ConfirmClockRequest{}
+	mi := &file_api_plimsollv1_policy_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmClockRequest) ProtoMessage() {}
+
+func (x *ConfirmClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_policy_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmClockRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmClockRequest) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_policy_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConfirmClockRequest) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+type ConfirmClockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmClockResponse) Reset() {
+	*x = ConfirmClockResponse{}
+	mi := &file_api_plimsollv1_policy_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmClockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmClockResponse) ProtoMessage() {}
+
+func (x *ConfirmClockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_policy_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmClockResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmClockResponse) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_policy_proto_rawDescGZIP(), []int{8}
+}
+
 var File_api_plimsollv1_policy_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_policy_proto_rawDesc = "" +
@@ -403,24 +520,31 @@ const file_api_plimsollv1_policy_proto_rawDesc = "" +
 	"\tttl_field\x18\x04 \x01(\tR\bttlField\x12!\n" +
 	"\fimmutable_ms\x18\x05 \x01(\x04R\vimmutableMs\x12\x1d\n" +
 	"\n" +
-	"history_ms\x18\x06 \x01(\x04R\thistoryMs\"?\n" +
+	"history_ms\x18\x06 \x01(\x04R\thistoryMs\"n\n" +
 	"\x10SetPolicyRequest\x12+\n" +
-	"\x06policy\x18\x01 \x01(\v2\x13.plimsoll.v1.PolicyR\x06policy\"y\n" +
+	"\x06policy\x18\x01 \x01(\v2\x13.plimsoll.v1.PolicyR\x06policy\x12-\n" +
+	"\x12confirm_shortening\x18\x02 \x01(\bR\x11confirmShortening\"y\n" +
 	"\x11SetPolicyResponse\x12+\n" +
 	"\x06policy\x18\x01 \x01(\v2\x13.plimsoll.v1.PolicyR\x06policy\x127\n" +
 	"\n" +
 	"durability\x18\x02 \x01(\x0e2\x17.plimsoll.v1.DurabilityR\n" +
-	"durability\"-\n" +
+	"durability\"x\n" +
 	"\x13RemovePolicyRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\fR\x06prefix\"|\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12-\n" +
+	"\x12confirm_shortening\x18\x02 \x01(\bR\x11confirmShortening\x12\x1a\n" +
+	"\bsettings\x18\x03 \x03(\tR\bsettings\"|\n" +
 	"\x14RemovePolicyResponse\x12+\n" +
 	"\x06policy\x18\x01 \x01(\v2\x13.plimsoll.v1.PolicyR\x06policy\x127\n" +
 	"\n" +
 	"durability\x18\x02 \x01(\x0e2\x17.plimsoll.v1.DurabilityR\n" +
 	"durability\"\x15\n" +
-	"\x13ListPoliciesRequest\"G\n" +
+	"\x13ListPoliciesRequest\"y\n" +
 	"\x14ListPoliciesResponse\x12/\n" +
-	"\bpolicies\x18\x01 \x03(\v2\x13.plimsoll.v1.PolicyR\bpoliciesB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\bpolicies\x18\x01 \x03(\v2\x13.plimsoll.v1.PolicyR\bpolicies\x120\n" +
+	"\x14unconfirmed_clock_ms\x18\x02 \x01(\x04R\x12unconfirmedClockMs\".\n" +
+	"\x13ConfirmClockRequest\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\x16\n" +
+	"\x14ConfirmClockResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_policy_proto_rawDescOnce sync.Once
@@ -434,7 +558,7 @@ func file_api_plimsollv1_policy_proto_rawDescGZIP() []byte {
 	return file_api_plimsollv1_policy_proto_rawDescData
 }
 
-var file_api_plimsollv1_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_plimsollv1_policy_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_plimsollv1_policy_proto_goTypes = []any{
 	(*Policy)(nil),               // 0: plimsoll.v1.Policy
 	(*SetPolicyRequest)(nil),     // 1: plimsoll.v1.SetPolicyRequest
@@ -443,15 +567,17 @@ var file_api_plimsollv1_policy_proto_goTypes = []any{
 	(*RemovePolicyResponse)(nil), // 4: plimsoll.v1.RemovePolicyResponse
 	(*ListPoliciesRequest)(nil),  // 5: plimsoll.v1.ListPoliciesRequest
 	(*ListPoliciesResponse)(nil), // 6: plimsoll.v1.ListPoliciesResponse
-	(Durability)(0),              // 7: plimsoll.v1.Durability
+	(*ConfirmClockRequest)(nil),  // 7: plimsoll.v1.ConfirmClockRequest
+	(*ConfirmClockResponse)(nil), // 8: plimsoll.v1.ConfirmClockResponse
+	(Durability)(0),              // 9: plimsoll.v1.Durability
 }
 var file_api_plimsollv1_policy_proto_depIdxs = []int32{
-	7, // 0: plimsoll.v1.Policy.durability:type_name -> plimsoll.v1.Durability
+	9, // 0: plimsoll.v1.Policy.durability:type_name -> plimsoll.v1.Durability
 	0, // 1: plimsoll.v1.SetPolicyRequest.policy:type_name -> plimsoll.v1.Policy
 	0, // 2: plimsoll.v1.SetPolicyResponse.policy:type_name -> plimsoll.v1.Policy
-	7, // 3: plimsoll.v1.SetPolicyResponse.durability:type_name -> plimsoll.v1.Durability
+	9, // 3: plimsoll.v1.SetPolicyResponse.durability:type_name -> plimsoll.v1.Durability
 	0, // 4: plimsoll.v1.RemovePolicyResponse.policy:type_name -> plimsoll.v1.Policy
-	7, // 5: plimsoll.v1.RemovePolicyResponse.durability:type_name -> plimsoll.v1.Durability
+	9, // 5: plimsoll.v1.RemovePolicyResponse.durability:type_name -> plimsoll.v1.Durability
 	0, // 6: plimsoll.v1.ListPoliciesResponse.policies:type_name -> plimsoll.v1.Policy
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
@@ -472,7 +598,7 @@ func file_api_plimsollv1_policy_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_policy_proto_rawDesc), len(file_api_plimsollv1_policy_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,10 +23,11 @@ type policyOutput struct {
 	Prefix       *string `json:"prefix,omitempty"`
 	PrefixBase64 []byte  `json:"prefix_base64,omitempty"`
 	Durability   string  `json:"durability,omitempty"`
+	retentionOutput
 }
 
 func newPolicyOutput(policy *pb.Policy) policyOutput {
-	var output policyOutput
+	output := policyOutput{retentionOutput: retentionOutput{policy.TtlMs, policy.TtlField, policy.ImmutableMs}}
 	output.Prefix, output.PrefixBase64 = jsonl.SplitField(policy.Prefix)
 	if policy.Durability != pb.Durability_DURABILITY_UNSPECIFIED {
 		output.Durability = client.Durability(policy.Durability).String()
@@ -40,7 +41,7 @@ func (output policyOutput) formatSettings() string {
 	if output.Durability != "" {
 		flags = append(flags, "--durability "+output.Durability)
 	}
-	return strings.Join(flags, " ")
+	return strings.Join(output.appendFlags(flags), " ")
 }
 
 // durabilityFlag is the value of --durability.
@@ -90,22 +91,33 @@ func (f *policyPrefixFlag) decode() ([]byte, error) {
 }
 
 func newPolicyCommand(a *app) *cobra.Command {
-	return newParentCommand("policy", "Declare settings for key prefixes", newPolicySetCommand(a), newPolicyListCommand(a), newPolicyRemoveCommand(a))
+	return newParentCommand("policy", "Declare settings for key prefixes", newPolicySetCommand(a), newPolicyListCommand(a), newPolicyRemoveCommand(a),
+		newPolicyConfirmClockCommand(a))
 }
 
 func newPolicySetCommand(a *app) *cobra.Command {
 	var prefix policyPrefixFlag
 	var durability durabilityFlag
+	request := &pb.SetPolicyRequest{Policy: &pb.Policy{}}
 	command := &cobra.Command{
 		Use:   "set --prefix PREFIX",
 		Short: "Declare settings for a key prefix",
 		Long: `Declare settings for a key prefix. They apply to all clients once the command has
 returned. The prefix keeps the settings that the command does not name. Prefixes
-may be nested, but then they cannot both have the same setting.`,
-		Example: "  plimsoll policy set --prefix invoice/ --durability standby",
-		Args:    cobra.NoArgs,
+may be nested, but then they cannot both have the same setting.
+
+In a duration, m means minutes, and y counts as 366 days. A shorter --ttl or
+--immutable-for, or another --ttl-field, needs --confirm-shortening.`,
+		Example: `  plimsoll policy set --prefix invoice/ --durability standby
+  plimsoll policy set --prefix event/ --ttl 45d
+  plimsoll policy set --prefix quote/ --ttl 0 --ttl-field valid_until
+  plimsoll policy set --prefix customs/ --immutable-for 5y`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			request := &pb.SetPolicyRequest{Policy: &pb.Policy{Durability: pb.Durability(durability.value)}}
+			request.Policy.Durability = pb.Durability(durability.value)
+			if err := checkRetentionFlags(command, request.Policy); err != nil {
+				return err
+			}
 			if request.Policy.Prefix, err = prefix.decode(); err != nil {
 				return err
 			}
@@ -120,17 +132,22 @@ may be nested, but then they cannot both have the same setting.`,
 	}
 	prefix.register(command)
 	command.Flags().Var(&durability, "durability", `with "standby", no automatic failover can lose what a client has written or read there`)
+	registerRetentionFlags(command, request)
 	return command
 }
 
 func newPolicyRemoveCommand(a *app) *cobra.Command {
 	var prefix policyPrefixFlag
+	var flagNames []string
+	request := &pb.RemovePolicyRequest{}
 	command := &cobra.Command{
 		Use:   "remove --prefix PREFIX",
-		Short: "Remove all settings of a key prefix",
+		Short: "Remove the settings of a key prefix",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			request := &pb.RemovePolicyRequest{}
+			if request.Settings, err = convertSettingNames(flagNames); err != nil {
+				return err
+			}
 			if request.Prefix, err = prefix.decode(); err != nil {
 				return err
 			}
@@ -144,6 +161,8 @@ func newPolicyRemoveCommand(a *app) *cobra.Command {
 		},
 	}
 	prefix.register(command)
+	command.Flags().StringSliceVar(&flagNames, "only", nil, "remove only these `settings`: durability, ttl, ttl-field or immutable-for")
+	registerConfirmationFlag(command, &request.ConfirmShortening)
 	return command
 }
 
@@ -158,6 +177,7 @@ func newPolicyListCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
+				a.warnOfUnconfirmedClock(response.UnconfirmedClockMs)
 				return a.printPolicies(response.Policies)
 			})
 		},

@@ -48,6 +48,8 @@ func convertFailure(failure wire.Failure, key []byte) *pb.Error {
 		code, message = pb.Error_THROTTLED, "too many transactions are queued for the lock on a key"
 	case wire.Failure_FAILURE_LOW_DISK_SPACE:
 		code, message = pb.Error_THROTTLED, "a shard's node is low on disk space, in this site or in the standby"
+	case wire.Failure_FAILURE_IMMUTABLE:
+		code, message = pb.Error_PERMISSION_DENIED, "the row is within the immutable period of its prefix, so it cannot be changed or deleted"
 	}
-	return &pb.Error{Code: code, Message: message, Key: key}
+	return &pb.Error{Code: code, Message: message, Key: key, Immutable: failure == wire.Failure_FAILURE_IMMUTABLE}
 }

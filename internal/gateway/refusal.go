@@ -28,7 +28,7 @@ type valueFailure struct {
 
 func isValueFailure(failure wire.Failure) bool {
 	return failure == wire.Failure_FAILURE_CONDITION || failure == wire.Failure_FAILURE_OUT_OF_BOUNDS ||
-		failure == wire.Failure_FAILURE_NOT_INTEGER || failure == wire.Failure_FAILURE_OVERFLOW
+		failure == wire.Failure_FAILURE_NOT_INTEGER || failure == wire.Failure_FAILURE_OVERFLOW || failure == wire.Failure_FAILURE_IMMUTABLE
 }
 
 // recordValueFailure keeps the failure that comes first in the request.
@@ -41,6 +41,10 @@ func (t *transaction) recordValueFailure(vote *wire.Vote) {
 // newValueFailure finds the element of the request that vote names.
 func (t *transaction) newValueFailure(shard kv.ShardID, vote *wire.Vote) *valueFailure {
 	index, keyHash, earlierCount := 0, xxhash.Sum64(vote.Key), vote.KeyOccurrence
+	if vote.Failure == wire.Failure_FAILURE_IMMUTABLE {
+		// It follows every condition and Add, so a repeat with an idempotency key fails on that key.
+		index = len(t.elements)
+	}
 	for ; index < len(t.elements); index++ {
 		if element := t.elements[index]; element.KeyHash == keyHash && element.IsCondition == (vote.Failure == wire.Failure_FAILURE_CONDITION) {
 			if earlierCount == 0 {

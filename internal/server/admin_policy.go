@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -19,7 +20,8 @@ import (
 
 func (a adminService) ListPolicies(ctx context.Context, _ *pb.ListPoliciesRequest) (*pb.ListPoliciesResponse, error) {
 	current, _, err := a.readCatalog(ctx)
-	return &pb.ListPoliciesResponse{Policies: current.CloneStored().Policies}, err
+	unconfirmed := time.Duration(a.server.node.Tasks.Stats.UnconfirmedNanoseconds.Load())
+	return &pb.ListPoliciesResponse{Policies: current.ListPolicies(), UnconfirmedClockMs: uint64(unconfirmed.Milliseconds())}, err
 }
 
 func (a adminService) SetPolicy(ctx context.Context, request *pb.SetPolicyRequest) (*pb.SetPolicyResponse, error) {
@@ -28,7 +30,14 @@ func (a adminService) SetPolicy(ctx context.Context, request *pb.SetPolicyReques
 	}
 	response := &pb.SetPolicyResponse{}
 	var err error
-	response.Durability, err = a.changeCatalog(ctx, request.Policy.Prefix, func(next *wire.Catalog) (err error) {
+	response.Durability, err = a.changeCatalog(ctx, request.Policy.Prefix, request.ConfirmShortening, func(next *wire.Catalog) (err error) {
+		if catalog.StartsTrustedTime(next, request.Policy) {
+			siteTime, err := a.readSiteTime(ctx)
+			if err != nil {
+				return err
+			}
+			next.ConfirmedTime = siteTime.UnixNano()
+		}
 		response.Policy, err = catalog.SetPolicy(next, request.Policy)
 		return err
 	})
@@ -38,8 +47,12 @@ func (a adminService) SetPolicy(ctx context.Context, request *pb.SetPolicyReques
 func (a adminService) RemovePolicy(ctx context.Context, request *pb.RemovePolicyRequest) (*pb.RemovePolicyResponse, error) {
 	response := &pb.RemovePolicyResponse{}
 	var err error
-	response.Durability, err = a.changeCatalog(ctx, request.Prefix, func(next *wire.Catalog) (err error) {
-		response.Policy, err = catalog.RemovePolicy(next, request.Prefix)
+	response.Durability, err = a.changeCatalog(ctx, request.Prefix, request.ConfirmShortening, func(next *wire.Catalog) (err error) {
+		if len(request.Settings) == 0 {
+			response.Policy, err = catalog.RemovePolicy(next, request.Prefix)
+		} else {
+			response.Policy, err = catalog.RemoveSettings(next, request.Prefix, request.Settings)
+		}
 		return err
 	})
 	return response, err
@@ -56,8 +69,8 @@ func (a adminService) readCatalog(ctx context.Context) (*catalog.Catalog, *pb.Re
 }
 
 // changeCatalog commits the result of edit, which may change the declarations under prefix and runs once per attempt.
-// It returns once the standby has the change, unless the lag limit is lifted.
-func (a adminService) changeCatalog(ctx context.Context, prefix []byte, edit func(next *wire.Catalog) error) (pb.Durability, error) {
+// It returns once the standby has the change, unless the lag limit is lifted. mayShorten is as in catalog.CheckRetentionChange.
+func (a adminService) changeCatalog(ctx context.Context, prefix []byte, mayShorten bool, edit func(next *wire.Catalog) error) (pb.Durability, error) {
 	state, err := queryAgent(ctx, a.server, (*control.Agent).GetState)
 	if err != nil {
 		return 0, err
@@ -66,7 +79,7 @@ func (a adminService) changeCatalog(ctx context.Context, prefix []byte, edit fun
 		return 0, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "declarations need deployment version 6; see `plimsoll upgrade --help`"})
 	}
 	for deadline := time.Now().Add(timing.DefaultRetryTimeout); ; time.Sleep(timing.CollectorRetryDelay) {
-		durability, err := a.tryChangeCatalog(ctx, prefix, edit, len(state.GetShards()))
+		durability, err := a.tryChangeCatalog(ctx, prefix, mayShorten, edit, len(state.GetShards()))
 		isTransient := slices.Contains([]pb.Error_Code{pb.Error_CONFLICT, pb.Error_SNAPSHOT_EXPIRED}, findErrorCode(err))
 		if !isTransient || time.Now().After(deadline) {
 			return durability, err
@@ -74,7 +87,7 @@ func (a adminService) changeCatalog(ctx context.Context, prefix []byte, edit fun
 	}
 }
 
-func (a adminService) tryChangeCatalog(ctx context.Context, prefix []byte, edit func(next *wire.Catalog) error, shardCount int) (pb.Durability, error) {
+func (a adminService) tryChangeCatalog(ctx context.Context, prefix []byte, mayShorten bool, edit func(next *wire.Catalog) error, shardCount int) (pb.Durability, error) {
 	if shardCount == 0 {
 		return 0, convertError(&pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the node is starting"})
 	}
@@ -83,7 +96,7 @@ func (a adminService) tryChangeCatalog(ctx context.Context, prefix []byte, edit 
 		return 0, err
 	}
 	next := current.CloneStored()
-	if err := edit(next); err != nil {
+	if err := cmp.Or(edit(next), catalog.CheckRetentionChange(current, next, mayShorten)); err != nil {
 		return 0, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: err.Error()})
 	}
 	request, err := catalog.NewChangeRequest(next, prefix, readPoint, shardCount, rand.Uint32())

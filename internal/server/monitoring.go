@@ -21,7 +21,7 @@ func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
 	sources := metrics.Sources{
 		Gateway: s.node.Gateway.GetStats(), Feeds: s.node.Feeds.GetStats(), Shards: s.node.ShardStats, Log: s.log, Engine: s.engine,
 		Transport: s.transport, Runtime: s.runtime, GetStatus: s.getSiteStatus, GetHeldCommitCount: s.commitHolder.HeldCount.Load,
-		Callers: s.node.Gateway.GetCallers(),
+		Callers: s.node.Gateway.GetCallers(), Tasks: &s.node.Tasks.Stats,
 	}
 	if s.credentials != nil {
 		sources.GetCertificateExpiry = s.credentials.CertificateExpiry

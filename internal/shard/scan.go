@@ -146,6 +146,9 @@ func (rd *read) admitRow(keyBytes, rowBytes int) bool {
 
 // runScan sets the result from job. It blocks.
 func (rd *read) runScan(job *storage.Scan) error {
+	if rd.request.Expiry != nil {
+		return rd.runExpiryScan(job)
+	}
 	job.SetDirection(kv.Direction(rd.request.Reverse))
 	rows, nextKey, err := job.Run()
 	rd.recordRowSize(job.GetNextRowBytes())

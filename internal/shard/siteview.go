@@ -17,6 +17,8 @@ type siteView struct {
 	*wire.SiteState
 	self     kv.NodeID
 	progress *wire.SiteProgress
+	// horizons is nil until the node's tasks have sent it.
+	horizons *wire.UptimeHorizons
 	// isDead returns the failure detector's verdict.
 	isDead func(kv.NodeID) bool
 	// hasUncheckedRestore is as in wire.Liveness.

@@ -152,7 +152,11 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 		l.waitForEpoch(t)
 		return
 	}
-	switch result := l.validator.evaluate(t, loaded); {
+	result := l.validator.evaluate(t, loaded)
+	if l.catalog != nil {
+		l.derive(t, loaded, &result)
+	}
+	switch {
 	case len(result.missingKeys) > 0:
 		l.loadRows(t, result.missingKeys)
 	case result.blocker != nil:
@@ -172,7 +176,7 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 // Any Add can fail on its row's value, which is a read (T1), but its prepare may have been sent before the fetch.
 // After a direct read of another shard, that also holds for conditions and bounds.
 func (l *primaryLeader) needsEpochToReport(t *transaction, failure wire.Failure) bool {
-	mayBeEarly := failure == wire.Failure_FAILURE_NOT_INTEGER || failure == wire.Failure_FAILURE_OVERFLOW ||
+	mayBeEarly := failure == wire.Failure_FAILURE_NOT_INTEGER || failure == wire.Failure_FAILURE_OVERFLOW || failure == wire.Failure_FAILURE_IMMUTABLE ||
 		failure != wire.Failure_FAILURE_NONE && t.request.PendingFetch != 0 && t.request.LeaderToken == 0
 	if !mayBeEarly || !t.isCrossShard() {
 		return false
@@ -287,7 +291,7 @@ func (l *primaryLeader) expireLockWaits(waits []lockWait, endWait func(*transact
 // loads every key, because the row cache may keep evicting the others.
 func (l *primaryLeader) loadRows(t *transaction, missingKeys [][]byte) {
 	if t.hasLoaded {
-		missingKeys = listEvaluatedKeys(t)
+		missingKeys = l.appendDerivationKeys(listEvaluatedKeys(t), t)
 	}
 	t.hasLoaded = true
 	l.reads.loads.loadWithLimits(missingKeys, newValueLimits(t, len(missingKeys)), func(loaded *storage.Load) { l.tryVote(t, loaded) })

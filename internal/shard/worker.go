@@ -169,6 +169,8 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		w.pins.renew(message.PinId, message.Timestamp, message.TtlMs, w.env.Now())
 	case *wire.FreshEpoch:
 		w.receiveFreshEpoch(message)
+	case *wire.UptimeHorizons:
+		w.site.horizons = message
 	case *wire.FetchResult:
 		w.receiveFetchResult(message)
 	case *wire.Raft:

@@ -25,6 +25,7 @@ ERROR_NAMES: dict[type[Exception], str] = {
     plimsoll.InvalidArgumentError: "invalid_argument",
     plimsoll.UnavailableError: "unavailable",
     plimsoll.PermissionDeniedError: "permission_denied",
+    plimsoll.ImmutableError: "immutable",
     plimsoll.HistoryExpiredError: "history_expired",
     plimsoll.HistoryDivergedError: "history_diverged",
     plimsoll.StandbyBehindError: "standby_behind",

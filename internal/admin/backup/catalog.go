@@ -69,3 +69,19 @@ func checkDeclarations(ctx context.Context, db *client.Client, expected *wire.Ca
 	}
 	return nil
 }
+
+// requireNoImmutablePrefix refuses a target whose policies would refuse the replay. Any writer can start a
+// restore's job, so an exemption for it would let every writer change immutable rows.
+func requireNoImmutablePrefix(txn *client.Txn) error {
+	row, err := txn.Get(kv.CatalogKey(0))
+	if err != nil {
+		return err
+	}
+	declared, err := catalog.Decode(row.Data)
+	for _, policy := range declared.ListPolicies() {
+		if policy.ImmutableMs != 0 {
+			return fmt.Errorf("the prefix %.80q is already immutable: remove that policy first; the restore declares the backup's policies at its end", policy.Prefix)
+		}
+	}
+	return err
+}

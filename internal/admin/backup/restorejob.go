@@ -63,6 +63,9 @@ func (s *restoredState) startJob(ctx context.Context, target job.Target) (*job.J
 	// The early check avoids the verification of a large backup.
 	if err := target.DB.View(ctx, func(txn *client.Txn) error {
 		unfinished, err := job.Find(txn.GetMany, job.RestoreName)
+		if err == nil && unfinished == nil {
+			return cmp.Or(s.checkTarget(txn, nil), requireNoImmutablePrefix(txn))
+		}
 		return cmp.Or(err, s.checkTarget(txn, unfinished))
 	}); err != nil {
 		return nil, err

@@ -29,7 +29,7 @@ import (
 
 // RestoreName is the name of every restore. No other job starts while that one is unfinished,
 // because a resumed restore cannot check the rows that it has loaded.
-const RestoreName = "restore-in-progress"
+const RestoreName = kv.RestoreJobName
 
 // errRemovalUnconfirmed reports a failure after the standby has confirmed all of a job's work.
 var errRemovalUnconfirmed = errors.New("the removal of its job is not confirmed")

@@ -74,9 +74,9 @@ func (c *Catalog) addRules(prefix []byte) {
 	rules.Prefix, rules.parent = prefix, parent
 	if policy := FindPolicy(c.Stored, prefix); policy != nil {
 		rules.Durability = cmp.Or(policy.Durability, rules.Durability)
-		rules.TTL, rules.TTLField = cmp.Or(convertMilliseconds(policy.TtlMs), rules.TTL), cmp.Or(policy.TtlField, rules.TTLField)
-		rules.ImmutableFor = cmp.Or(convertMilliseconds(policy.ImmutableMs), rules.ImmutableFor)
-		rules.History = cmp.Or(convertMilliseconds(policy.HistoryMs), rules.History)
+		rules.TTL, rules.TTLField = cmp.Or(ConvertMilliseconds(policy.TtlMs), rules.TTL), cmp.Or(policy.TtlField, rules.TTLField)
+		rules.ImmutableFor = cmp.Or(ConvertMilliseconds(policy.ImmutableMs), rules.ImmutableFor)
+		rules.History = cmp.Or(ConvertMilliseconds(policy.HistoryMs), rules.History)
 		if policy.Durability == pb.Durability_DURABILITY_STANDBY {
 			c.durablePrefixes = append(c.durablePrefixes, prefix)
 		}
@@ -84,7 +84,8 @@ func (c *Catalog) addRules(prefix []byte) {
 	c.rules = append(c.rules, rules)
 }
 
-func convertMilliseconds(count uint64) time.Duration { return time.Duration(count) * time.Millisecond }
+// ConvertMilliseconds returns a period of a policy as a duration.
+func ConvertMilliseconds(count uint64) time.Duration { return time.Duration(count) * time.Millisecond }
 
 // Find returns the rules of key, or nil if it has no declared prefix. No system key has one.
 func (c *Catalog) Find(key []byte) *Rules {

@@ -70,12 +70,10 @@ func Validate(policy *pb.Policy) error {
 		return errors.New("the policy has a setting of a later release")
 	case policy.Durability != pb.Durability_DURABILITY_UNSPECIFIED && policy.Durability != pb.Durability_DURABILITY_STANDBY:
 		return fmt.Errorf("the policy's durability is %v, expected DURABILITY_STANDBY", policy.Durability)
-	case policy.TtlMs != 0 || policy.TtlField != "" || policy.ImmutableMs != 0:
-		return errors.New("this release supports neither ttl_ms, ttl_field nor immutable_ms")
 	case policy.HistoryMs != 0:
 		return errors.New("this release does not support history_ms")
 	}
-	return nil
+	return validateRetention(policy)
 }
 
 // checkNesting keeps every setting of a key in one policy, so that no policy can weaken another.

@@ -18,3 +18,9 @@ func IsJobKey(key []byte) bool { return hasPrefix(key, JobKeyPrefix) }
 func IsJobKeyOfAnyRelease(key []byte) bool {
 	return IsJobKey(key) || hasPrefix(key, FirstReleaseJobKeyPrefix)
 }
+
+// RestoreJobName names the job of an unfinished restore, and RestoreJobKey is its header.
+const (
+	RestoreJobName = "restore-in-progress"
+	RestoreJobKey  = JobKeyPrefix + RestoreJobName
+)

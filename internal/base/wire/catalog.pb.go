@@ -28,7 +28,9 @@ type Catalog struct {
 	// Increases with each change. A forced failover can roll it back.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Ascending by prefix, and without duplicates.
-	Policies      []*plimsollv1.Policy `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	Policies []*plimsollv1.Policy `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	// A Unix time in nanoseconds that an operator has confirmed to have passed. See ClockSample.trusted_time.
+	ConfirmedTime int64 `protobuf:"varint,6,opt,name=confirmed_time,json=confirmedTime,proto3" json:"confirmed_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,14 +79,22 @@ func (x *Catalog) GetPolicies() []*plimsollv1.Policy {
 	return nil
 }
 
+func (x *Catalog) GetConfirmedTime() int64 {
+	if x != nil {
+		return x.ConfirmedTime
+	}
+	return 0
+}
+
 var File_internal_base_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/catalog.proto\x12\rplimsoll.wire\x1a\x1bapi/plimsollv1/policy.proto\"T\n" +
+	" internal/base/wire/catalog.proto\x12\rplimsoll.wire\x1a\x1bapi/plimsollv1/policy.proto\"{\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
-	"\bpolicies\x18\x02 \x03(\v2\x13.plimsoll.v1.PolicyR\bpoliciesB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\bpolicies\x18\x02 \x03(\v2\x13.plimsoll.v1.PolicyR\bpolicies\x12%\n" +
+	"\x0econfirmed_time\x18\x06 \x01(\x03R\rconfirmedTimeB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_catalog_proto_rawDescOnce sync.Once

@@ -26,6 +26,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	}
 	r := new(Catalog)
 	r.Version = m.Version
+	r.ConfirmedTime = m.ConfirmedTime
 	if rhs := m.Policies; rhs != nil {
 		tmpContainer := make([]*plimsollv1.Policy, len(rhs))
 		for k, v := range rhs {
@@ -77,6 +78,11 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedTime))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Policies) > 0 {
 		for iNdEx := len(m.Policies) - 1; iNdEx >= 0; iNdEx-- {
@@ -130,6 +136,9 @@ func (m *Catalog) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ConfirmedTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -225,6 +234,25 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedTime", wireType)
+			}
+			m.ConfirmedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -337,6 +365,25 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedTime", wireType)
+			}
+			m.ConfirmedTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

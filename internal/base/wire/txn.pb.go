@@ -42,24 +42,27 @@ const (
 	Failure_FAILURE_LOCK_QUEUE_FULL Failure = 11
 	// The shard's vote for the ID has another fingerprint.
 	Failure_FAILURE_ID_IN_USE Failure = 12
+	// A mutation would change a row within its immutable period. From version 6.
+	Failure_FAILURE_IMMUTABLE Failure = 420
 )
 
 // Enum value maps for Failure.
 var (
 	Failure_name = map[int32]string{
-		0:  "FAILURE_NONE",
-		1:  "FAILURE_NOT_LEADER",
-		2:  "FAILURE_WRONG_MODE",
-		3:  "FAILURE_CONFLICT",
-		4:  "FAILURE_CONDITION",
-		5:  "FAILURE_OUT_OF_BOUNDS",
-		6:  "FAILURE_NOT_INTEGER",
-		7:  "FAILURE_OVERFLOW",
-		8:  "FAILURE_EXPIRED",
-		9:  "FAILURE_OVERLOADED",
-		10: "FAILURE_LOW_DISK_SPACE",
-		11: "FAILURE_LOCK_QUEUE_FULL",
-		12: "FAILURE_ID_IN_USE",
+		0:   "FAILURE_NONE",
+		1:   "FAILURE_NOT_LEADER",
+		2:   "FAILURE_WRONG_MODE",
+		3:   "FAILURE_CONFLICT",
+		4:   "FAILURE_CONDITION",
+		5:   "FAILURE_OUT_OF_BOUNDS",
+		6:   "FAILURE_NOT_INTEGER",
+		7:   "FAILURE_OVERFLOW",
+		8:   "FAILURE_EXPIRED",
+		9:   "FAILURE_OVERLOADED",
+		10:  "FAILURE_LOW_DISK_SPACE",
+		11:  "FAILURE_LOCK_QUEUE_FULL",
+		12:  "FAILURE_ID_IN_USE",
+		420: "FAILURE_IMMUTABLE",
 	}
 	Failure_value = map[string]int32{
 		"FAILURE_NONE":            0,
@@ -75,6 +78,7 @@ var (
 		"FAILURE_LOW_DISK_SPACE":  10,
 		"FAILURE_LOCK_QUEUE_FULL": 11,
 		"FAILURE_ID_IN_USE":       12,
+		"FAILURE_IMMUTABLE":       420,
 	}
 )
 
@@ -203,7 +207,9 @@ type Read struct {
 	// With range, from version 4: the rows have no values, and each counts at most the size of the longest key towards byte_limit.
 	KeysOnly bool `protobuf:"varint,16,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// With range or pinned: as Lock.caller. A worker serves the callers' waiting reads round-robin.
-	Caller        uint64 `protobuf:"fixed64,211,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller uint64 `protobuf:"fixed64,211,opt,name=caller,proto3" json:"caller,omitempty"`
+	// With range, from version 6: the rows are only the keys that the filter selects. A page may have none and not be the last.
+	Expiry        *ExpiryFilter `protobuf:"bytes,420,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +375,13 @@ func (x *Read) GetCaller() uint64 {
 		return x.Caller
 	}
 	return 0
+}
+
+func (x *Read) GetExpiry() *ExpiryFilter {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
 }
 
 // ReadNotice announces the bound reads that will follow an epoch fetch, so that
@@ -2152,7 +2165,7 @@ var File_internal_base_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\"\xee\x04\n" +
+	"\x1cinternal/base/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x1cinternal/base/wire/pin.proto\x1a\"internal/base/wire/retention.proto\"\xa4\x05\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -2175,7 +2188,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x05check\x18\xd2\x01 \x01(\v2\x16.plimsoll.wire.PrepareR\x05check\x12\x18\n" +
 	"\areverse\x18\x0f \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x10 \x01(\bR\bkeysOnly\x12\x17\n" +
-	"\x06caller\x18\xd3\x01 \x01(\x06R\x06caller\"I\n" +
+	"\x06caller\x18\xd3\x01 \x01(\x06R\x06caller\x124\n" +
+	"\x06expiry\x18\xa4\x03 \x01(\v2\x1b.plimsoll.wire.ExpiryFilterR\x06expiry\"I\n" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
@@ -2353,7 +2367,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12&\n" +
 	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime\x12(\n" +
 	"\x10min_clock_origin\x18\x06 \x01(\x10R\x0eminClockOrigin\x12(\n" +
-	"\x10max_clock_origin\x18\a \x01(\x10R\x0emaxClockOrigin*\xbf\x02\n" +
+	"\x10max_clock_origin\x18\a \x01(\x10R\x0emaxClockOrigin*\xd7\x02\n" +
 	"\aFailure\x12\x10\n" +
 	"\fFAILURE_NONE\x10\x00\x12\x16\n" +
 	"\x12FAILURE_NOT_LEADER\x10\x01\x12\x16\n" +
@@ -2368,7 +2382,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x16FAILURE_LOW_DISK_SPACE\x10\n" +
 	"\x12\x1b\n" +
 	"\x17FAILURE_LOCK_QUEUE_FULL\x10\v\x12\x15\n" +
-	"\x11FAILURE_ID_IN_USE\x10\f*\x96\x01\n" +
+	"\x11FAILURE_ID_IN_USE\x10\f\x12\x16\n" +
+	"\x11FAILURE_IMMUTABLE\x10\xa4\x03*\x96\x01\n" +
 	"\bTxnState\x12\x15\n" +
 	"\x11TXN_STATE_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12TXN_STATE_PREPARED\x10\x01\x12\x17\n" +
@@ -2412,34 +2427,36 @@ var file_internal_base_wire_txn_proto_goTypes = []any{
 	(*FreshEpochRequest)(nil),       // 17: plimsoll.wire.FreshEpochRequest
 	(*FreshEpoch)(nil),              // 18: plimsoll.wire.FreshEpoch
 	(*plimsollv1.KeyRange)(nil),     // 19: plimsoll.v1.KeyRange
-	(*plimsollv1.Value)(nil),        // 20: plimsoll.v1.Value
-	(*plimsollv1.Row)(nil),          // 21: plimsoll.v1.Row
-	(*plimsollv1.RelayAddress)(nil), // 22: plimsoll.v1.RelayAddress
-	(*PinHolder)(nil),               // 23: plimsoll.wire.PinHolder
-	(*plimsollv1.Condition)(nil),    // 24: plimsoll.v1.Condition
+	(*ExpiryFilter)(nil),            // 20: plimsoll.wire.ExpiryFilter
+	(*plimsollv1.Value)(nil),        // 21: plimsoll.v1.Value
+	(*plimsollv1.Row)(nil),          // 22: plimsoll.v1.Row
+	(*plimsollv1.RelayAddress)(nil), // 23: plimsoll.v1.RelayAddress
+	(*PinHolder)(nil),               // 24: plimsoll.wire.PinHolder
+	(*plimsollv1.Condition)(nil),    // 25: plimsoll.v1.Condition
 }
 var file_internal_base_wire_txn_proto_depIdxs = []int32{
 	19, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
 	11, // 1: plimsoll.wire.Read.check:type_name -> plimsoll.wire.Prepare
-	0,  // 2: plimsoll.wire.ReadResult.failure:type_name -> plimsoll.wire.Failure
-	20, // 3: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
-	21, // 4: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
-	13, // 5: plimsoll.wire.ReadResult.check:type_name -> plimsoll.wire.Vote
-	2,  // 6: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
-	22, // 7: plimsoll.wire.Lock.relay:type_name -> plimsoll.v1.RelayAddress
-	23, // 8: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
-	0,  // 9: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
-	19, // 10: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
-	24, // 11: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
-	1,  // 12: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
-	0,  // 13: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
-	0,  // 14: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
-	0,  // 15: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 2: plimsoll.wire.Read.expiry:type_name -> plimsoll.wire.ExpiryFilter
+	0,  // 3: plimsoll.wire.ReadResult.failure:type_name -> plimsoll.wire.Failure
+	21, // 4: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
+	22, // 5: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
+	13, // 6: plimsoll.wire.ReadResult.check:type_name -> plimsoll.wire.Vote
+	2,  // 7: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
+	23, // 8: plimsoll.wire.Lock.relay:type_name -> plimsoll.v1.RelayAddress
+	24, // 9: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
+	0,  // 10: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
+	19, // 11: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
+	25, // 12: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
+	1,  // 13: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
+	0,  // 14: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
+	0,  // 15: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
+	0,  // 16: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_txn_proto_init() }
@@ -2448,6 +2465,7 @@ func file_internal_base_wire_txn_proto_init() {
 		return
 	}
 	file_internal_base_wire_pin_proto_init()
+	file_internal_base_wire_retention_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

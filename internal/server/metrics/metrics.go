@@ -22,6 +22,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/server/transport"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
+	"github.com/jinhai-freight/plimsoll/internal/site/tasks"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 	"github.com/jinhai-freight/plimsoll/internal/sys/background"
@@ -34,6 +35,7 @@ type Sources struct {
 	Gateway   *gateway.Stats
 	Callers   *gateway.CallerTable
 	Feeds     *feed.Stats
+	Tasks     *tasks.Stats
 	Shards    *shard.Stats
 	Log       wal.Log
 	Engine    *diskbase.Engine
@@ -66,6 +68,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s := scrape(output)
 	s.collectGateway(c.sources.Gateway)
 	s.collectCallers(c.sources.Callers)
+	s.collectTasks(c.sources.Tasks)
 	s.collectShards(c.sources.Shards)
 	s.collectLog(c.sources.Log.GetStats())
 	engine := c.sources.Engine.GetStats()

@@ -20,6 +20,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/observer"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
+	"github.com/jinhai-freight/plimsoll/internal/site/tasks"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
@@ -90,8 +91,9 @@ type Node struct {
 	Workers []*shard.Worker
 	// StartGate shares the loop of Agent, and holds the other actors until it opens.
 	StartGate *observer.Gate
-	// Feeds shares the loop of Gateway.
+	// Feeds and Tasks share the loop of Gateway.
 	Feeds *feed.Hub
+	Tasks *tasks.Runner
 	// ShardStats is shared by the workers. Any goroutine may read it.
 	ShardStats *shard.Stats
 	// Terms is shared in the same way.
@@ -126,6 +128,7 @@ func New(config Config, host Host) (*Node, error) {
 	})
 	n.Feeds = feed.NewHub(host.GetEnv(actor.Gateway), feed.Config{Node: config.Self, MemoryBytes: config.FeedBytes, GetLastFetch: n.Gateway.GetLastFetch})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
+	n.Tasks = tasks.NewRunner(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
 	n.admission = admissionReporter{stats: n.Gateway.GetStats(), log: host.Log, getTime: host.GetEnv(actor.Agent).Now}
 	n.admission.archive = archiveReporter{stats: n.ShardStats, maxBytes: config.CommitArchiveBytes, getState: func() *wire.SiteState { return n.Agent.GetState() }}
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}
@@ -200,7 +203,7 @@ func (n *Node) RecountPendingEntries() { n.collector.RequestRecount() }
 // ListActors returns the actors, indexed by actor.ID.
 func (n *Node) ListActors() []actor.Actor {
 	actors := []actor.Actor{
-		actor.Gateway: &gatedReceiver{actor.Group{n.collector, n.Gateway, n.Feeds, n.epochs.relay}, n.StartGate},
+		actor.Gateway: &gatedReceiver{actor.Group{n.collector, n.Gateway, n.Feeds, n.epochs.relay, n.Tasks}, n.StartGate},
 		actor.Agent:   actor.Group{n.StartGate, &heldActor{gatedReceiver{n.Agent, n.StartGate}, n.Agent.ExpireCalls}},
 	}
 	for _, worker := range n.Workers {

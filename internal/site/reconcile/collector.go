@@ -374,18 +374,12 @@ func (c *Collector) placeBarrier(s *source) {
 
 func (c *Collector) callGateway(s *task, request *pb.Request, done func(*pb.Response)) {
 	s.isBusy = true
-	sink := gateway.SinkFunc(func(response *pb.Response) {
-		// The gateway may not be called from within Reply.
-		c.env.Post(func() {
-			if s.isBusy = false; response.Error != nil {
-				s.nextStep = c.env.Now() + timing.CollectorRetryDelay
-			}
-			done(response)
-			c.advanceSources()
-		})
-	})
-	// Planning thousands of rows would delay the clients' requests on this loop.
-	var call *gateway.Call
 	options := gateway.CallOptions{Internal: true, IgnoresLag: true}
-	c.env.Go(func() { call = c.gateway.NewCall(request, sink, options) }, func() { c.gateway.Submit(call) })
+	c.gateway.StartInternalCall(func(sink gateway.Sink) *gateway.Call { return c.gateway.NewCall(request, sink, options) }, func(response *pb.Response) {
+		if s.isBusy = false; response.Error != nil {
+			s.nextStep = c.env.Now() + timing.CollectorRetryDelay
+		}
+		done(response)
+		c.advanceSources()
+	})
 }

@@ -56,6 +56,8 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 	for attempt := 1; ; {
 		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, id, request, attempt > 1) })
 		switch failure := getFailure(err); {
+		case failure.GetImmutable():
+			return fmt.Errorf("key %q is within the immutable period of its prefix; nothing was applied", failure.Key)
 		case failure.GetCode() != pb.Error_CONDITION_FAILED:
 			return err
 		case KeyRange().Contains(failure.Key):

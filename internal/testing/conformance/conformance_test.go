@@ -79,6 +79,7 @@ func TestConformance(t *testing.T) {
 		t.Run("Pages", f.testPages)
 		t.Run("Shards", f.testShards)
 		t.Run("Conditions", f.testConditions)
+		t.Run("Retention", f.testRetention)
 		t.Run("Contention", f.testContention)
 		t.Run("ContendedOverwrites", f.testContendedOverwrites)
 		t.Run("QueueHead", f.testQueueHead)

@@ -24,7 +24,7 @@ var errorNames = map[error]string{
 	client.ErrSnapshotExpired: "snapshot_expired", client.ErrLimitExceeded: "limit_exceeded", client.ErrOutcomeUnknown: "outcome_unknown",
 	client.ErrInvalidArgument: "invalid_argument", client.ErrUnavailable: "unavailable", client.ErrPermissionDenied: "permission_denied",
 	client.ErrHistoryExpired: "history_expired", client.ErrHistoryDiverged: "history_diverged", client.ErrClosed: "closed", errApplication: "application",
-	client.ErrStandbyBehind: "standby_behind",
+	client.ErrStandbyBehind: "standby_behind", client.ErrImmutable: "immutable",
 }
 
 // goDriver is the driver of the Go client.

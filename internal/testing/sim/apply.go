@@ -71,11 +71,7 @@ func (i *instance) openReconciliationLog() reconcile.Log {
 		if !i.isRunning() {
 			return nil, errors.New("the node has crashed")
 		}
-		response := awaitResult(getProcess(ctx), clientTimeout, func(complete func(*pb.Response)) {
-			i.loops[actor.Gateway].Post(func() {
-				i.node.Gateway.Submit(i.node.Gateway.NewCall(request, gateway.SinkFunc(complete), gateway.CallOptions{Internal: true}))
-			})
-		})
+		response := i.callInternally(getProcess(ctx), request)
 		if response == nil {
 			return nil, context.DeadlineExceeded
 		}
@@ -300,4 +296,13 @@ func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTr
 		}
 	}
 	return err
+}
+
+// callInternally runs request on the instance's gateway, outside the history. It returns nil after a timeout.
+func (i *instance) callInternally(p *process, request *pb.Request) *pb.Response {
+	return awaitResult(p, clientTimeout, func(complete func(*pb.Response)) {
+		i.loops[actor.Gateway].Post(func() {
+			i.node.Gateway.Submit(i.node.Gateway.NewCall(request, gateway.SinkFunc(complete), gateway.CallOptions{Internal: true}))
+		})
+	})
 }

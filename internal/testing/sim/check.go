@@ -10,6 +10,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
+// retainedPrefix starts the keys with a TTL or an immutable period, which have their own check. It precedes all other keys.
+const retainedPrefix = "A/"
+
 // checkHistory derives every transaction's outcome from the final state and the
 // reconciliation log, and then replays each timeline in the order that the commit
 // timestamps claim.
@@ -264,7 +267,8 @@ func (s *simulation) checkRead(m *model, c *call, point *pb.ReadPoint) {
 	if kv.IsSystemKey(covered.Start) {
 		return
 	}
-	actual, expected := c.response.Scan.Rows, m.scanRows(covered, at)
+	isRetained := func(row *pb.Row) bool { return bytes.HasPrefix(row.Key, []byte(retainedPrefix)) }
+	actual, expected := slices.DeleteFunc(slices.Clone(c.response.Scan.Rows), isRetained), m.scanRows(covered, at)
 	if c.request.Scan.Reverse {
 		s.counts["checked reverse scan"]++
 		slices.Reverse(expected)

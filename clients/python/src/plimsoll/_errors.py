@@ -49,6 +49,10 @@ class PermissionDeniedError(PlimsollError):
     """Credentials are missing, or their role is too low."""
 
 
+class ImmutableError(PermissionDeniedError):
+    """The row of key is within the immutable period of its prefix."""
+
+
 class HistoryExpiredError(PlimsollError):
     """The position of a feed is older than the change history."""
 
@@ -116,6 +120,8 @@ class CallError(Exception):
                     packed.Unpack(self.detail)
             self.has_lost_connection = cause.code() == grpc.StatusCode.UNAVAILABLE and not self.detail.code
         error_type = _ERROR_TYPES.get(self.detail.code, PermissionDeniedError if is_denied else UnavailableError)
+        if self.detail.immutable:
+            error_type = ImmutableError
         self.error = error_type(self.detail.message or f"node {address}: {message}", self.detail.key)
         if isinstance(self.error, HistoryDivergedError):
             self.error.fork_timestamp = self.detail.fork_timestamp

@@ -18,7 +18,7 @@ public enum ErrorKind {
   INVALID_ARGUMENT,
   /** No node served the request before the timeout or an interrupt. */
   UNAVAILABLE,
-  /** The credentials are missing or insufficient. */
+  /** The credentials are missing or insufficient, or the row {@linkplain PlimsollException#isImmutable is immutable}. */
   PERMISSION_DENIED,
   /** The position of a feed is older than the change history. */
   HISTORY_EXPIRED,

@@ -95,6 +95,11 @@ public class PlimsollException extends RuntimeException {
     return detail.getKey().toByteArray();
   }
 
+  /** With {@link ErrorKind#PERMISSION_DENIED}, returns true if the row of the key is within the immutable period of its prefix. */
+  public boolean isImmutable() {
+    return detail.getImmutable();
+  }
+
   /** With {@link ErrorKind#HISTORY_DIVERGED}, returns the last timestamp that was kept, or zero if that is unknown. */
   public long getForkTimestamp() {
     return detail.getForkTimestamp();

@@ -48,7 +48,7 @@ public final class ConformanceDriver {
       runRequest(new Fields(request), success);
       return success;
     } catch (PlimsollException failure) {
-      response.addProperty("error", failure.getKind().name().toLowerCase(Locale.ROOT));
+      response.addProperty("error", failure.isImmutable() ? "immutable" : failure.getKind().name().toLowerCase(Locale.ROOT));
       response.addProperty("message", failure.getMessage());
       addBytes(response, "key", failure.getKey());
       if (failure instanceof OutcomeUnknownException) {
