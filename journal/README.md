@@ -8,7 +8,7 @@ and its [glossary](../docs/reference/glossary.md) has today's terms. Older entri
 |---|---|
 | Transactions | [Timestamps](timestamps.md), [epoch fetches and relays](epoch-fetches.md), [commit protocol](commit-protocol.md), [reused IDs](reused-ids.md), [the repeatable commit](repeatable-commit.md), [timelines for restores](continuations.md), [forwarded votes](forwarded-votes.md), [bound reads](bound-reads.md), [direct reads](direct-reads.md), [hot rows](hot-rows.md), [reverse scans](reverse-scans.md), [the write planner and range deletes](range-deletes.md) |
 | Transactions | [Timestamps](timestamps.md), [commit protocol](commit-protocol.md), [reused IDs](reused-ids.md), [the repeatable commit](repeatable-commit.md), [timelines for restores](continuations.md), [forwarded votes](forwarded-votes.md), [bound reads](bound-reads.md), [direct reads](direct-reads.md), [hot rows](hot-rows.md), [reverse scans](reverse-scans.md), [the write planner and range deletes](range-deletes.md) |
-| Declarations per prefix | [The catalog](catalog.md), [commits that survive a failover](durability.md), [expiry and immutable periods](expiry-and-retention.md) |
+| Declarations per prefix | [The catalog](catalog.md), [commits that survive a failover](durability.md), [expiry and immutable periods](expiry-and-retention.md), [local indexes](secondary-indexes.md) |
 | Client | [Batching](client-batching.md), [one client on many cores](client-scaling.md), [prepares from the client](client-prepares.md), [detecting a silent node](client-failure-detection.md), [the Java and Python clients](java-and-python-clients.md) |
 | Overload and limits | [Admission](admission.md), [the send window](send-window.md), [a hot shard](hot-shard.md), [hysteresis in shedding](shedding-hysteresis.md), [balancing leaders](leader-balancing.md), [limits on requests](request-limits.md), [prefixes and fairness between callers](fairness-between-callers.md), [what the limits on callers leave open](access-limits.md), [bounds on memory and disk](memory-and-disk-bounds.md), [the write path's memory](memory-reserve.md) |
 | Standby site | [The cut](cut.md), [spikes of the lag](standby-lag.md), [refills](standby-refill.md), [refills on a limited link](refill-pacing.md), [standby machines](standby-machines.md), [outage logs](outage-logs.md), [what remains of its limits](standby-limits.md), [one policy for the lag limit](limit-policy.md), [a standby node's restart](standby-restart.md), [failover and reconciliation](failover.md), [one arbiter record](arbiter.md), [its limits](arbiter-limits.md), [the witness](witness.md), [automatic failover](automatic-failover.md), [the order of reconciliation](reconciliation-order.md), [applying only unaffected entries](unaffected-entries.md), [the bytes of a rejoin](rejoin-bytes.md), [common history](common-history.md), [proofs about lost history](history-proofs.md), [no fork below the confirmed cut](confirmed-cut.md), [undecided prepares](undecided-prepares.md), [missing proofs](missing-proofs.md), [the digest window](digest-window.md), [staging a refill before a removal](staged-removal.md) |

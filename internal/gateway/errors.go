@@ -48,6 +48,9 @@ func convertFailure(failure wire.Failure, key []byte) *pb.Error {
 		code, message = pb.Error_THROTTLED, "too many transactions are queued for the lock on a key"
 	case wire.Failure_FAILURE_LOW_DISK_SPACE:
 		code, message = pb.Error_THROTTLED, "a shard's node is low on disk space, in this site or in the standby"
+	case wire.Failure_FAILURE_INDEX_LIMIT:
+		code, message = pb.Error_LIMIT_EXCEEDED, "under an index, a key may have 3 KiB, a value 256 KiB and its indexed fields 512 bytes; "+
+			"on one shard, a transaction may change 16 MiB of entries and 64 MiB of rows"
 	case wire.Failure_FAILURE_IMMUTABLE:
 		code, message = pb.Error_PERMISSION_DENIED, "the row is within the immutable period of its prefix, so it cannot be changed or deleted"
 	}

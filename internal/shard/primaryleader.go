@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/derive"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
@@ -33,6 +34,7 @@ type primaryLeader struct {
 	// closed, by this leader or, once hasFreshEpoch, by any earlier one (T2).
 	maxTimestamp  kv.Timestamp
 	hasFreshEpoch bool
+	deriver       derive.Deriver
 	// firstEpochSequence numbers the first epoch request made as the leader, and epochSequence the newest that was answered.
 	firstEpochSequence, epochSequence uint64
 	awaitingEpoch                     []*transaction

@@ -55,6 +55,8 @@ type transaction struct {
 
 	// These record a wait for rows, and for any lock.
 	hasLoaded, hasWaited bool
+	// largeOldValueBytes has the sizes of the values that the derivation step needs and a load has skipped.
+	largeOldValueBytes map[string]int
 	// awaitedLock, unless it is nil, names the advisory lock that the transaction has waited for.
 	awaitedLock []byte
 	// isRecyclable means that the transaction has voted yes without a wait, so no callback or timeout refers to it.

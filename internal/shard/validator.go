@@ -48,6 +48,8 @@ type evaluation struct {
 	keyOccurrence uint32
 	// rows has the results of the request's steps, if they all hold.
 	rows stepRows
+	// derived has the mutations that the derivation step adds to a yes vote.
+	derived kv.Mutations
 }
 
 // evaluate checks t against the committed rows at v.at. No other transaction may hold a conflicting lock on them.
@@ -146,13 +148,13 @@ func isSatisfied(condition *plimsollv1.Condition, exists bool, value []byte, ver
 func newValueLimits(t *transaction, keyCount int) func(key []byte) int {
 	const minSmallValueBytes, maxSmallValueBytes, totalSmallValueBytes = 64, 2 << 10, 4 << 20
 	smallValueBytes := min(max(totalSmallValueBytes/keyCount, minSmallValueBytes), maxSmallValueBytes)
-	comparedBytes := map[string]int{}
+	comparedBytes, largeOldValueBytes := map[string]int{}, t.largeOldValueBytes
 	for _, condition := range t.request.Conditions {
 		if len(condition.Value) > smallValueBytes {
 			comparedBytes[string(condition.Key)] = max(comparedBytes[string(condition.Key)], len(condition.Value))
 		}
 	}
-	return func(key []byte) int { return max(smallValueBytes, comparedBytes[string(key)]) }
+	return func(key []byte) int { return max(smallValueBytes, comparedBytes[string(key)], largeOldValueBytes[string(key)]) }
 }
 
 // listEvaluatedKeys returns the keys whose rows evaluate reads.

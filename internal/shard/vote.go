@@ -167,7 +167,7 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 		l.maxTimestamp, t.failureTimestamp, t.failedKeyOccurrence = vote, vote, result.keyOccurrence
 		l.voteNo(t, result.failure, result.key)
 	default:
-		t.claim.Mutations = result.rows.fillSums(t.claim.Mutations)
+		t.claim.Mutations = result.addDerivedMutations(result.rows.fillSums(t.claim.Mutations))
 		l.voteYes(t, vote)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/derive"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -28,6 +29,7 @@ type Catalog struct {
 	// rules has one element per declared prefix, in ascending order.
 	rules           []*Rules
 	durablePrefixes PrefixSet
+	indexes         []*derive.Index
 }
 
 // Rules has the settings of the keys whose longest declared prefix is Prefix, including those of the shorter ones.
@@ -36,6 +38,8 @@ type Rules struct {
 	Durability                 pb.Durability
 	TTL, ImmutableFor, History time.Duration
 	TTLField                   string
+	// Indexes has those that writes must maintain.
+	Indexes []*derive.Index
 
 	// parent has the longest declared prefix of Prefix, or is nil.
 	parent *Rules
@@ -50,6 +54,9 @@ func Decode(value []byte) (*Catalog, error) {
 	if err := c.Stored.UnmarshalVT(c.Value); err != nil {
 		return nil, fmt.Errorf("decode the catalog: %w", err)
 	}
+	if err := c.parseIndexes(); err != nil {
+		return nil, err
+	}
 	for _, prefix := range c.listPrefixes() {
 		c.addRules(prefix)
 	}
@@ -61,6 +68,9 @@ func (c *Catalog) listPrefixes() (prefixes [][]byte) {
 	for _, policy := range c.Stored.Policies {
 		prefixes = append(prefixes, policy.Prefix)
 	}
+	for _, index := range c.indexes {
+		prefixes = append(prefixes, index.Prefix)
+	}
 	slices.SortFunc(prefixes, bytes.Compare)
 	return slices.CompactFunc(prefixes, bytes.Equal)
 }
@@ -71,7 +81,7 @@ func (c *Catalog) addRules(prefix []byte) {
 	if parent != nil {
 		*rules = *parent
 	}
-	rules.Prefix, rules.parent = prefix, parent
+	rules.Prefix, rules.parent, rules.Indexes = prefix, parent, c.appendMaintainedIndexes(rules.Indexes, prefix)
 	if policy := FindPolicy(c.Stored, prefix); policy != nil {
 		rules.Durability = cmp.Or(policy.Durability, rules.Durability)
 		rules.TTL, rules.TTLField = cmp.Or(ConvertMilliseconds(policy.TtlMs), rules.TTL), cmp.Or(policy.TtlField, rules.TTLField)

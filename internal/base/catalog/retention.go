@@ -41,9 +41,6 @@ func StartsTrustedTime(stored *wire.Catalog, update *pb.Policy) bool {
 	return update.TtlField != "" && !(&Catalog{Stored: stored}).NeedsTrustedTime()
 }
 
-// NeedsOldRow reports whether a write under the rules, which may be nil, depends on the row that it replaces.
-func (rules *Rules) NeedsOldRow() bool { return rules != nil && rules.ImmutableFor != 0 }
-
 func validateRetention(policy *pb.Policy) error {
 	if longest := max(policy.TtlMs, policy.ImmutableMs); longest > maxPeriodDays*uint64(24*time.Hour/time.Millisecond) {
 		return fmt.Errorf("the policy has a period of %d ms, and the limit is %d days", longest, maxPeriodDays)

@@ -135,6 +135,9 @@ func (list Mutations) WithReadMarks(readKeys [][]byte, readRanges []Range, minLe
 	for _, keys := range readRanges {
 		if !IsSystemKey(keys.Start) {
 			scopes = append(scopes, newRangeScope(keys, shard, shardCount))
+		} else if hasPrefix(keys.Start, IndexKeyPrefix) {
+			// An index can lead to any row of the shard.
+			scopes = append(scopes, readScope{})
 		}
 	}
 	extended, operand := list[:len(list):len(list)], UnboundedOperand(1).Append(nil)

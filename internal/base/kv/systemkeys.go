@@ -58,6 +58,7 @@ var systemRanges = [...]systemRange{
 	{CatalogKeyPrefix, findNumberedPlacement, InSystemFeed | InBackupLog},
 	{ClockKeyPrefix, nil, 0},
 	{CursorKeyPrefix, findNumberedPlacement, RecordsProgress},
+	{IndexKeyPrefix, findIndexPlacement, 0},
 }
 
 // unlistedRange applies to the system keys that no row has.

@@ -28,7 +28,9 @@ type Catalog struct {
 	// Increases with each change. A forced failover can roll it back.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Ascending by prefix, and without duplicates.
-	Policies []*plimsollv1.Policy `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	Policies    []*plimsollv1.Policy `protobuf:"bytes,2,rep,name=policies,proto3" json:"policies,omitempty"`
+	Indexes     []*Index             `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	LastIndexId uint32               `protobuf:"varint,4,opt,name=last_index_id,json=lastIndexId,proto3" json:"last_index_id,omitempty"`
 	// A Unix time in nanoseconds that an operator has confirmed to have passed. See ClockSample.trusted_time.
 	ConfirmedTime int64 `protobuf:"varint,6,opt,name=confirmed_time,json=confirmedTime,proto3" json:"confirmed_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -79,6 +81,20 @@ func (x *Catalog) GetPolicies() []*plimsollv1.Policy {
 	return nil
 }
 
+func (x *Catalog) GetIndexes() []*Index {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *Catalog) GetLastIndexId() uint32 {
+	if x != nil {
+		return x.LastIndexId
+	}
+	return 0
+}
+
 func (x *Catalog) GetConfirmedTime() int64 {
 	if x != nil {
 		return x.ConfirmedTime
@@ -90,10 +106,12 @@ var File_internal_base_wire_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_catalog_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/catalog.proto\x12\rplimsoll.wire\x1a\x1bapi/plimsollv1/policy.proto\"{\n" +
+	" internal/base/wire/catalog.proto\x12\rplimsoll.wire\x1a\x1bapi/plimsollv1/policy.proto\x1a\x1einternal/base/wire/index.proto\"\xcf\x01\n" +
 	"\aCatalog\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
-	"\bpolicies\x18\x02 \x03(\v2\x13.plimsoll.v1.PolicyR\bpolicies\x12%\n" +
+	"\bpolicies\x18\x02 \x03(\v2\x13.plimsoll.v1.PolicyR\bpolicies\x12.\n" +
+	"\aindexes\x18\x03 \x03(\v2\x14.plimsoll.wire.IndexR\aindexes\x12\"\n" +
+	"\rlast_index_id\x18\x04 \x01(\rR\vlastIndexId\x12%\n" +
 	"\x0econfirmed_time\x18\x06 \x01(\x03R\rconfirmedTimeB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
@@ -112,14 +130,16 @@ var file_internal_base_wire_catalog_proto_msgTypes = make([]protoimpl.MessageInf
 var file_internal_base_wire_catalog_proto_goTypes = []any{
 	(*Catalog)(nil),           // 0: plimsoll.wire.Catalog
 	(*plimsollv1.Policy)(nil), // 1: plimsoll.v1.Policy
+	(*Index)(nil),             // 2: plimsoll.wire.Index
 }
 var file_internal_base_wire_catalog_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.Catalog.policies:type_name -> plimsoll.v1.Policy
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: plimsoll.wire.Catalog.indexes:type_name -> plimsoll.wire.Index
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_catalog_proto_init() }
@@ -127,6 +147,7 @@ func file_internal_base_wire_catalog_proto_init() {
 	if File_internal_base_wire_catalog_proto != nil {
 		return
 	}
+	file_internal_base_wire_index_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

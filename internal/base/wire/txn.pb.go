@@ -44,6 +44,8 @@ const (
 	Failure_FAILURE_ID_IN_USE Failure = 12
 	// A mutation would change a row within its immutable period. From version 6.
 	Failure_FAILURE_IMMUTABLE Failure = 420
+	// A row, or the derivation of the whole transaction, exceeds a limit of indexes. From version 6.
+	Failure_FAILURE_INDEX_LIMIT Failure = 421
 )
 
 // Enum value maps for Failure.
@@ -63,6 +65,7 @@ var (
 		11:  "FAILURE_LOCK_QUEUE_FULL",
 		12:  "FAILURE_ID_IN_USE",
 		420: "FAILURE_IMMUTABLE",
+		421: "FAILURE_INDEX_LIMIT",
 	}
 	Failure_value = map[string]int32{
 		"FAILURE_NONE":            0,
@@ -79,6 +82,7 @@ var (
 		"FAILURE_LOCK_QUEUE_FULL": 11,
 		"FAILURE_ID_IN_USE":       12,
 		"FAILURE_IMMUTABLE":       420,
+		"FAILURE_INDEX_LIMIT":     421,
 	}
 )
 
@@ -2367,7 +2371,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12&\n" +
 	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime\x12(\n" +
 	"\x10min_clock_origin\x18\x06 \x01(\x10R\x0eminClockOrigin\x12(\n" +
-	"\x10max_clock_origin\x18\a \x01(\x10R\x0emaxClockOrigin*\xd7\x02\n" +
+	"\x10max_clock_origin\x18\a \x01(\x10R\x0emaxClockOrigin*\xf1\x02\n" +
 	"\aFailure\x12\x10\n" +
 	"\fFAILURE_NONE\x10\x00\x12\x16\n" +
 	"\x12FAILURE_NOT_LEADER\x10\x01\x12\x16\n" +
@@ -2383,7 +2387,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x12\x1b\n" +
 	"\x17FAILURE_LOCK_QUEUE_FULL\x10\v\x12\x15\n" +
 	"\x11FAILURE_ID_IN_USE\x10\f\x12\x16\n" +
-	"\x11FAILURE_IMMUTABLE\x10\xa4\x03*\x96\x01\n" +
+	"\x11FAILURE_IMMUTABLE\x10\xa4\x03\x12\x18\n" +
+	"\x13FAILURE_INDEX_LIMIT\x10\xa5\x03*\x96\x01\n" +
 	"\bTxnState\x12\x15\n" +
 	"\x11TXN_STATE_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12TXN_STATE_PREPARED\x10\x01\x12\x17\n" +

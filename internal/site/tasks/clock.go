@@ -87,11 +87,7 @@ func (c *clockTask) setCatalog(row *pb.Value) {
 	if row.Version == c.catalogVersion {
 		return
 	}
-	var err error
-	if c.catalog, err = catalog.Decode(row.Value); err != nil {
-		panic(err)
-	}
-	c.catalogVersion = row.Version
+	c.catalog, c.catalogVersion = decodeCatalog(row), row.Version
 	c.Stats.UnconfirmedNanoseconds.Store(0)
 	previous := c.horizons
 	c.horizons = nil

@@ -111,10 +111,8 @@ func (e *expiryTask) finishStep(pass *expiryPass) {
 	e.startPasses()
 }
 
-// isPaused reports whether deletes have to wait. While deletions are recorded, each would block `reconcile apply` on its key.
 func (e *expiryTask) isPaused() bool {
-	return e.site.GetTombstoneState() == wire.Timeline_RECORDING || e.clock.isRestoring || !e.clock.hasCurrentHorizons() ||
-		e.site.ReadOnlyCause != wire.ReadOnlyCause_READ_ONLY_NONE || !e.gateway.HasBackgroundCapacity() || !e.gateway.IsServingPrimary()
+	return !e.mayWrite() || e.clock.isRestoring || !e.clock.hasCurrentHorizons()
 }
 
 // newFilter returns the filter of the rows under prefix that are due now, or nil if it has no TTL or none can be.

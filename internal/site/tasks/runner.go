@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/catalog"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -33,9 +34,10 @@ type Runner struct {
 	self    kv.NodeID
 	gateway *gateway.Gateway
 	site    *wire.SiteState
-	// clock and expiry belong to one role and timeline. They are replaced after a change, and their calls get no response.
+	// The tasks belong to one role and timeline. They are replaced after a change, and their calls get no response.
 	clock  *clockTask
 	expiry *expiryTask
+	index  *indexTask
 }
 
 // NewRunner returns the Runner of the node self, whose gateway is target.
@@ -54,6 +56,7 @@ func (r *Runner) Receive(_ kv.NodeID, message wire.Message) {
 	if previous == nil || site.Mode.GetRole() != previous.Mode.GetRole() || site.GetClientTimeline() != previous.GetClientTimeline() {
 		r.clock = &clockTask{Runner: r}
 		r.expiry = &expiryTask{Runner: r, passes: map[passKey]*expiryPass{}}
+		r.index = &indexTask{Runner: r, steps: map[indexStepKey]*indexStep{}}
 		r.Stats.ExpiryDelayNanoseconds.Store(0)
 		r.Stats.UnconfirmedNanoseconds.Store(0)
 	}
@@ -64,6 +67,7 @@ func (r *Runner) Tick() {
 	if r.site != nil && r.site.Allows(version.V6) {
 		r.clock.advance()
 		r.expiry.advance()
+		r.index.advance()
 	}
 }
 
@@ -95,4 +99,19 @@ func (r *Runner) newReadPoint() *pb.ReadPoint {
 func (r *Runner) newCommit(readPoint *pb.ReadPoint) *pb.CommitRequest {
 	id := kv.NewReservedTxnID(kv.Timestamp(readPoint.Timestamp).Epoch(), uint32(r.env.Random()))
 	return &pb.CommitRequest{TransactionId: id.Append(nil), ReadPoint: readPoint}
+}
+
+// mayWrite reports whether a task may start a batch of rows. While deletions are recorded, each deleted or read key would block `reconcile apply`.
+func (r *Runner) mayWrite() bool {
+	return r.site.GetTombstoneState() != wire.Timeline_RECORDING && r.site.ReadOnlyCause == wire.ReadOnlyCause_READ_ONLY_NONE &&
+		r.gateway.HasBackgroundCapacity() && r.gateway.IsServingPrimary()
+}
+
+// decodeCatalog takes a catalog row, which the shard's leader has decoded too.
+func decodeCatalog(row *pb.Value) *catalog.Catalog {
+	decoded, err := catalog.Decode(row.Value)
+	if err != nil {
+		panic(err)
+	}
+	return decoded
 }

@@ -6,8 +6,8 @@ func init() { mutants = append(mutants, retentionMutants...) }
 var retentionMutants = []mutant{
 	{
 		name: "expiry does not validate its rows", test: "TestExpiryKeepsRewrittenRows",
-		original:    `append(commit.ReadKeys, row.Key), append(commit.Mutations`,
-		replacement: `nil, append(commit.Mutations`,
+		original:    `append(commit.ReadKeys, row.Key), append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_DELETE`,
+		replacement: `nil, append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_DELETE`,
 	},
 	{
 		name: "expiry ignores a changed catalog", test: "TestLongerTTLStopsExpiryAtOnce",
@@ -21,8 +21,8 @@ var retentionMutants = []mutant{
 	},
 	{
 		name: "expiry runs while deletions are recorded", test: "TestForcedFailoverRollsBackExpiryAndImmutableRows",
-		original:    `return e.site.GetTombstoneState() == wire.Timeline_RECORDING ||`,
-		replacement: `return false ||`,
+		original:    `return r.site.GetTombstoneState() != wire.Timeline_RECORDING &&`,
+		replacement: `return true &&`,
 	},
 	{
 		name: "an outage shortens an immutable period", test: "TestOutageCountsOnlyTowardsTTLs",

@@ -27,8 +27,8 @@ type retainedRow struct {
 	At    time.Time `json:"at"`
 }
 
-// retentionClient works on keys with policies. The model of the other clients cannot follow expiry, so it has its own history.
-type retentionClient struct {
+// policyClient works on keys with policies. The model of the other clients cannot follow expiry, so it has its own history.
+type policyClient struct {
 	sim     *simulation
 	process *process
 }
@@ -36,13 +36,17 @@ type retentionClient struct {
 func (s *simulation) getTrueTime() time.Time { return wallClockStart.Add(s.getClock()) }
 
 // call returns nil after a timeout, or if there is no primary.
-func (c retentionClient) call(request *pb.Request) *pb.Response {
+func (c policyClient) call(request *pb.Request) *pb.Response {
 	s := c.sim
 	site, hasPrimary := s.findSite(wire.Role_ROLE_PRIMARY)
 	if !hasPrimary {
 		site = s.drawSite()
 	}
-	i := drawElement(s, s.listMembers(site)...).instance
+	return c.callSiteNode(site, request)
+}
+
+func (c policyClient) callSiteNode(site string, request *pb.Request) *pb.Response {
+	i := drawElement(c.sim, c.sim.listMembers(site)...).instance
 	if i == nil || i.node.Agent.GetState() == nil {
 		c.process.sleep(10 * time.Millisecond)
 		return nil
@@ -51,7 +55,7 @@ func (c retentionClient) call(request *pb.Request) *pb.Response {
 }
 
 // callUntilAnswered repeats the result of newRequest until it has succeeded, or a shard has refused it for an immutable row.
-func (c retentionClient) callUntilAnswered(newRequest func() *pb.Request) *pb.Response {
+func (c policyClient) callUntilAnswered(newRequest func() *pb.Request) *pb.Response {
 	for deadline := c.sim.now + recoveryTimeout; ; c.process.sleep(20 * time.Millisecond) {
 		response := c.call(newRequest())
 		if response != nil && (response.Error == nil || response.Error.Immutable) {
@@ -63,7 +67,7 @@ func (c retentionClient) callUntilAnswered(newRequest func() *pb.Request) *pb.Re
 	}
 }
 
-func (c retentionClient) changeCatalog(prefix string, edit func(*wire.Catalog)) {
+func (c policyClient) changeCatalog(prefix string, edit func(*wire.Catalog)) {
 	c.callUntilAnswered(func() *pb.Request {
 		read := c.callUntilAnswered(func() *pb.Request { return &pb.Request{Get: catalog.NewReadRequest()} }).Get
 		current, _ := catalog.Decode(read.Values[0].Value)
@@ -77,7 +81,7 @@ func (c retentionClient) changeCatalog(prefix string, edit func(*wire.Catalog)) 
 	})
 }
 
-func (c retentionClient) setRule(prefix string, rule checker.RetentionRule) {
+func (c policyClient) setRule(prefix string, rule checker.RetentionRule) {
 	policy := &pb.Policy{Prefix: []byte(prefix), TtlMs: uint64(rule.TTL.Milliseconds()), ImmutableMs: uint64(rule.ImmutableFor.Milliseconds())}
 	if rule.UsesField {
 		policy.TtlField = "at"
@@ -95,14 +99,14 @@ func encodeRetainedRow(row retainedRow) []byte {
 }
 
 // tryPut returns false if key is immutable. The row's JSON time is the present.
-func (c retentionClient) tryPut(key string) bool {
+func (c policyClient) tryPut(key string) bool {
 	return c.callUntilAnswered(func() *pb.Request {
 		now := c.sim.getTrueTime()
 		return &pb.Request{Commit: &pb.CommitRequest{Mutations: []*pb.Mutation{newPut([]byte(key), encodeRetainedRow(retainedRow{now, now}))}}}
 	}).Error == nil
 }
 
-func (c retentionClient) listKeys(prefix string) (keys []string) {
+func (c policyClient) listKeys(prefix string) (keys []string) {
 	for bounds := kv.PrefixRange([]byte(prefix)); len(bounds.Start) > 0; {
 		page := c.callUntilAnswered(func() *pb.Request {
 			return &pb.Request{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Start: bounds.Start, End: bounds.End}}}
@@ -123,7 +127,7 @@ type retentionHistory struct {
 }
 
 // runOperation reads some keys of history. It then writes or deletes up to two of them, on one shard or on two.
-func (c retentionClient) runOperation(history *retentionHistory, keyCount int) {
+func (c policyClient) runOperation(history *retentionHistory, keyCount int) {
 	s := c.sim
 	var keys [][]byte
 	for _, index := range s.random.Perm(keyCount)[:3] {
@@ -201,12 +205,12 @@ func (s *simulation) retainRowsAmidFaults(p *process) {
 	var clients []*process
 	p.sleep(time.Second)
 	for _, history := range histories {
-		retentionClient{s, p}.setRule(history.prefix, history.rule)
+		policyClient{s, p}.setRule(history.prefix, history.rule)
 		history.states = map[uint64][]checker.RowState{}
 		for range 3 {
 			clients = append(clients, s.startProcess(func(p *process) {
 				for ; ; p.sleep(s.drawDuration(0, drawElement(s, time.Millisecond, 300*time.Millisecond))) {
-					retentionClient{s, p}.runOperation(history, drawElement(s, 4, 100))
+					policyClient{s, p}.runOperation(history, drawElement(s, 4, 100))
 				}
 			}))
 		}

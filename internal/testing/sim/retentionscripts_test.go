@@ -18,17 +18,17 @@ import (
 // settleTime covers a clock sample, the search for horizons and a pass that is due.
 const settleTime = 3*timing.ClockSampleInterval + timing.MinFieldPassInterval
 
-// runRetentionScript runs script without the usual clients and their final checks.
-func runRetentionScript(t *testing.T, standby siteShape, script func(*simulation, retentionClient)) {
+// runPolicyScript runs script without the usual clients and their final checks.
+func runPolicyScript(t *testing.T, standby siteShape, script func(*simulation, policyClient)) {
 	runOnDeployments(t, 2, standby, func(s *simulation, p *process) {
 		s.faults.clientsPausedUntil = math.MaxInt64
-		script(s, retentionClient{s, p})
+		script(s, policyClient{s, p})
 		panic(endOfScript)
 	})
 }
 
 // putOneRowPerRule gives "r/age", "r/field" and "r/immutable" a rule with period, and one row.
-func (c retentionClient) putOneRowPerRule(period time.Duration) {
+func (c policyClient) putOneRowPerRule(period time.Duration) {
 	c.setRule("r/age", checker.RetentionRule{TTL: period})
 	c.setRule("r/field", checker.RetentionRule{TTL: period, UsesField: true})
 	c.setRule("r/immutable", checker.RetentionRule{ImmutableFor: period})
@@ -39,7 +39,7 @@ func (c retentionClient) putOneRowPerRule(period time.Duration) {
 }
 
 // requireKeysAfter lets skipped pass on every clock. It then requires the keys under "r/", without that prefix.
-func (c retentionClient) requireKeysAfter(skipped time.Duration, expected ...string) {
+func (c policyClient) requireKeysAfter(skipped time.Duration, expected ...string) {
 	c.sim.skipped += skipped
 	c.process.sleep(settleTime)
 	if actual := c.listKeys("r/"); !slices.EqualFunc(actual, expected, func(key, name string) bool { return key == "r/"+name }) {
@@ -47,17 +47,17 @@ func (c retentionClient) requireKeysAfter(skipped time.Duration, expected ...str
 	}
 }
 
-func (c retentionClient) requireImmutability(key string, expected bool) {
+func (c policyClient) requireImmutability(key string, expected bool) {
 	if c.tryPut(key) == expected {
 		c.sim.fail("immutability", "the refusal of a write to %q is not %t", key, expected)
 	}
 }
 
-func (c retentionClient) commitMutations(mutations ...*pb.Mutation) {
+func (c policyClient) commitMutations(mutations ...*pb.Mutation) {
 	c.callUntilAnswered(func() *pb.Request { return &pb.Request{Commit: (&pb.CommitRequest{Mutations: mutations}).CloneVT()} })
 }
 
-func (c retentionClient) putNumberedRows(count int) {
+func (c policyClient) putNumberedRows(count int) {
 	var mutations []*pb.Mutation
 	for index := range count {
 		mutations = append(mutations, newPut(fmt.Appendf(nil, "r/%d", index), nil))
@@ -68,11 +68,11 @@ func (c retentionClient) putNumberedRows(count int) {
 }
 
 // runConcurrently returns once count processes have run body.
-func (c retentionClient) runConcurrently(count int, body func(c retentionClient, index int)) {
+func (c policyClient) runConcurrently(count int, body func(c policyClient, index int)) {
 	runningCount := count
 	for index := range count {
 		c.sim.startProcess(func(p *process) {
-			body(retentionClient{c.sim, p}, index)
+			body(policyClient{c.sim, p}, index)
 			runningCount--
 		})
 	}
@@ -82,7 +82,7 @@ func (c retentionClient) runConcurrently(count int, body func(c retentionClient,
 }
 
 func TestLongPeriodsEndOnTime(t *testing.T) {
-	runRetentionScript(t, siteShape{3, 3}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{3, 3}, func(s *simulation, c policyClient) {
 		c.putOneRowPerRule(45 * day)
 		c.setRule("r/both", checker.RetentionRule{TTL: day})
 		c.setRule("r/both/kept", checker.RetentionRule{ImmutableFor: 45 * day})
@@ -103,7 +103,7 @@ func TestLongPeriodsEndOnTime(t *testing.T) {
 }
 
 func TestStepOfAllClocksEndsNoPeriod(t *testing.T) {
-	runRetentionScript(t, siteShape{3, 3}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{3, 3}, func(s *simulation, c policyClient) {
 		c.putOneRowPerRule(time.Hour)
 		for range 2 {
 			for _, m := range s.machines {
@@ -123,7 +123,7 @@ func TestStepOfAllClocksEndsNoPeriod(t *testing.T) {
 
 func TestOutageCountsOnlyTowardsTTLs(t *testing.T) {
 	for outage, expected := range map[time.Duration][]string{2 * time.Hour: {"immutable"}, 25 * time.Hour: {"age", "field", "immutable"}} {
-		runRetentionScript(t, siteShape{3, 3}, func(s *simulation, c retentionClient) {
+		runPolicyScript(t, siteShape{3, 3}, func(s *simulation, c policyClient) {
 			c.putOneRowPerRule(time.Hour)
 			for _, m := range s.listMembers(east) {
 				m.crash(true)
@@ -142,7 +142,7 @@ func TestOutageCountsOnlyTowardsTTLs(t *testing.T) {
 }
 
 func TestOnlyClockOfNewPrimaryEndsNoPeriod(t *testing.T) {
-	runRetentionScript(t, siteShape{1, 1}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
 		c.putOneRowPerRule(time.Hour)
 		s.listMembers(west)[0].wallClockOffset = 23 * time.Hour
 		s.requireProcedure(c.process, s.listMembers(east)[0], pb.ProcedureKind_SWITCHOVER)
@@ -154,7 +154,7 @@ func TestOnlyClockOfNewPrimaryEndsNoPeriod(t *testing.T) {
 }
 
 func TestLongerTTLStopsExpiryAtOnce(t *testing.T) {
-	runRetentionScript(t, siteShape{1, 1}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
 		for range 8 {
 			c.setRule("r/", checker.RetentionRule{TTL: time.Millisecond})
 			c.putNumberedRows(20)
@@ -170,12 +170,12 @@ func TestLongerTTLStopsExpiryAtOnce(t *testing.T) {
 
 func TestExpiryKeepsRewrittenRows(t *testing.T) {
 	const rowCount, writerCount, ttl = 3000, 4, 12 * time.Second
-	runRetentionScript(t, siteShape{1, 1}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
 		c.setRule("r/", checker.RetentionRule{TTL: ttl})
 		c.putNumberedRows(rowCount)
 		c.process.sleep(ttl)
 		start := s.now
-		c.runConcurrently(writerCount, func(c retentionClient, index int) {
+		c.runConcurrently(writerCount, func(c policyClient, index int) {
 			for ; index < rowCount && s.now-start < ttl*2/3; index += writerCount {
 				c.process.sleep(s.drawDuration(0, 10*time.Millisecond))
 				c.tryPut(fmt.Sprint("r/", index))
@@ -189,11 +189,11 @@ func TestExpiryKeepsRewrittenRows(t *testing.T) {
 }
 
 func TestOnlyOneConcurrentInsertOfImmutableRowCommits(t *testing.T) {
-	runRetentionScript(t, siteShape{1, 1}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
 		c.setRule("r/", checker.RetentionRule{ImmutableFor: day})
 		for round := range 20 {
 			key, commitCount := fmt.Appendf(nil, "r/%d", round), 0
-			c.runConcurrently(4, func(c retentionClient, index int) {
+			c.runConcurrently(4, func(c policyClient, index int) {
 				commit := &pb.CommitRequest{Mutations: []*pb.Mutation{newPut(key, nil), newPut(fmt.Appendf(nil, "other/%d/%d", round, index), nil)}[:1+round/2%2]}
 				if round%2 == 0 {
 					commit.Mutations[0] = &pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Amount: 1}
@@ -217,7 +217,7 @@ func TestOnlyOneConcurrentInsertOfImmutableRowCommits(t *testing.T) {
 }
 
 func TestExpiryWaitsForRestoreButNotForDiskSpace(t *testing.T) {
-	runRetentionScript(t, siteShape{1, 1}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
 		c.commitMutations(newPut([]byte(kv.RestoreJobKey), nil))
 		c.putOneRowPerRule(time.Second)
 		c.requireKeysAfter(0, "age", "field", "immutable")
@@ -232,7 +232,7 @@ func TestExpiryWaitsForRestoreButNotForDiskSpace(t *testing.T) {
 
 func TestNewLeaderContinuesLongPass(t *testing.T) {
 	const rowCount = 20_000
-	runRetentionScript(t, siteShape{1, 1}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
 		c.setRule("r/", checker.RetentionRule{TTL: 45 * day})
 		c.putNumberedRows(rowCount)
 		c.process.sleep(settleTime)
@@ -262,7 +262,7 @@ func TestNewLeaderContinuesLongPass(t *testing.T) {
 }
 
 func TestForcedFailoverRollsBackExpiryAndImmutableRows(t *testing.T) {
-	runRetentionScript(t, siteShape{3, 3}, func(s *simulation, c retentionClient) {
+	runPolicyScript(t, siteShape{3, 3}, func(s *simulation, c policyClient) {
 		c.putOneRowPerRule(time.Hour)
 		s.requireProcedure(c.process, s.listMembers(east)[0], pb.ProcedureKind_SUSPEND_STANDBY)
 		healLink := s.dropMessages(isBetweenSites)
