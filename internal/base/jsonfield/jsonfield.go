@@ -89,3 +89,48 @@ func (f *Finder) searchValue(document []byte, path Path) (field jsontext.Value, 
 	_, err = f.decoder.ReadToken()
 	return field, err
 }
+
+// FindCandidate searches value for the text of a member's name, in a tenth of the time of Find. If it returns true,
+// Find returns either nil, an array, an object or candidate for each path that ends with name. candidate may be invalid JSON.
+func FindCandidate(value []byte, name string) (candidate jsontext.Value, isOnlyOne bool) {
+	// An escape sequence can spell the name, or hide a quote.
+	if bytes.IndexByte(value, '\\') >= 0 {
+		return nil, false
+	}
+	quotedName := append(append(append(make([]byte, 0, 32), '"'), name...), '"')
+	// Quotes are frequent, so the search starts at the name's first byte.
+	for offset := 1; offset < len(value); offset++ {
+		distance := bytes.Index(value[offset:], quotedName[1:])
+		if distance < 0 {
+			break
+		}
+		if offset += distance; value[offset-1] != '"' {
+			continue
+		}
+		if rest, isName := bytes.CutPrefix(trimSpace(value[offset+len(name)+1:]), []byte(":")); isName {
+			if candidate != nil {
+				return nil, false
+			}
+			candidate = cutScalar(trimSpace(rest))
+		}
+	}
+	return candidate, true
+}
+
+func trimSpace(text []byte) []byte {
+	for len(text) > 0 && text[0] <= ' ' {
+		text = text[1:]
+	}
+	return text
+}
+
+// cutScalar returns the string, number or literal at the start of text, which has no escape sequence. The result is not nil.
+func cutScalar(text []byte) []byte {
+	if len(text) > 0 && text[0] == '"' {
+		return text[:bytes.IndexByte(text[1:], '"')+2]
+	}
+	if end := bytes.IndexAny(text, ",} \t\r\n"); end >= 0 {
+		return text[:end]
+	}
+	return text
+}

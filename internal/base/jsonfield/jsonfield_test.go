@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/jsonfield"
 )
@@ -47,4 +48,33 @@ func TestParsePathRefusesOtherSyntaxes(t *testing.T) {
 		_, err := jsonfield.ParsePath(text)
 		require.Error(t, err, "%q", text)
 	}
+}
+
+func TestCandidateIsTheOnlyPossibleScalar(t *testing.T) {
+	name := rapid.SampledFrom([]string{`"a"`, `"a"`, `"b"`, `"ba"`, `"\u0061"`, `":"`, `","`})
+	space := rapid.SampledFrom([]string{"", "", " ", "\r\n\t"})
+	var drawObject func(t *rapid.T, depth int) string
+	drawObject = func(t *rapid.T, depth int) string {
+		var members []string
+		for range rapid.IntRange(0, 3).Draw(t, "memberCount") {
+			value := rapid.SampledFrom([]string{`1`, `-2.5e3`, `null`, `"a"`, `""`, `"x, }"`, `":1"`, `"\"a\":1"`, `["a",1]`, `"`, "{", "{"}).Draw(t, "value")
+			if value == "{" && depth < 2 {
+				value = drawObject(t, depth+1)
+			}
+			members = append(members, name.Draw(t, "name")+space.Draw(t, "space")+":"+space.Draw(t, "space")+value+space.Draw(t, "space"))
+		}
+		return "{" + strings.Join(members, ",") + "}"
+	}
+	var finder jsonfield.Finder
+	rapid.Check(t, func(t *rapid.T) {
+		for range 20 {
+			value := []byte(drawObject(t, 0))
+			for _, path := range []jsonfield.Path{{"a"}, {"b", "a"}, {"a", "a"}, {":"}, {","}} {
+				field := finder.Find(value, path)
+				if candidate, isOnlyOne := jsonfield.FindCandidate(value, path[len(path)-1]); isOnlyOne && field != nil && field.Kind() != '{' && field.Kind() != '[' {
+					require.Equal(t, string(field), string(candidate), "%s in %s", path, value)
+				}
+			}
+		}
+	})
 }

@@ -41,7 +41,15 @@ func (f *Filter) IsDue(row kv.Row) bool {
 	if f.path == nil {
 		return true
 	}
-	start, isTime := ParseTime(f.finder.Find(row.Value, f.path))
+	// Most rows of a pass are not due, and need no validation.
+	if candidate, isOnlyOne := jsonfield.FindCandidate(row.Value, f.path[len(f.path)-1]); isOnlyOne && !f.hasPassed(candidate) {
+		return false
+	}
+	return f.hasPassed(f.finder.Find(row.Value, f.path))
+}
+
+func (f *Filter) hasPassed(field jsontext.Value) bool {
+	start, isTime := ParseTime(field)
 	return isTime && !start.After(f.maxTime)
 }
 
@@ -77,6 +85,10 @@ func ParseTime(field jsontext.Value) (instant time.Time, isTime bool) {
 }
 
 func parseTimeString(field jsontext.Value) (time.Time, bool) {
+	var common time.Time
+	if common.UnmarshalJSON(field) == nil {
+		return common, true
+	}
 	text, err := jsontext.AppendUnquote(make([]byte, 0, 64), field)
 	if err != nil {
 		return time.Time{}, false

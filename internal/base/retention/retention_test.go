@@ -130,10 +130,14 @@ func TestFilterNeedsEveryBoundAndTheTime(t *testing.T) {
 func BenchmarkFilterOfJSONTime(b *testing.B) {
 	filter, err := retention.NewFilter(&wire.ExpiryFilter{Field: "at", MaxTime: origin.UnixNano()})
 	require.NoError(b, err)
-	row := kv.Row{Value: []byte(`{"shipment":"JH0012345678","status":"in_transit","port":"CNSHA","vessel":"Jinhai Star","sequence":17,"at":"2027-01-10T00:00:00Z"}`)}
-	for b.Loop() {
-		if !filter.IsDue(row) {
-			b.Fatal("the row is not due")
-		}
+	for name, year := range map[string]string{"due": "2026", "kept": "2028"} {
+		row := kv.Row{Value: []byte(`{"shipment":"JH0012345678","status":"in_transit","port":"CNSHA","vessel":"Jinhai Star","sequence":17,"at":"` + year + `-01-10T00:00:00Z"}`)}
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if filter.IsDue(row) != (name == "due") {
+					b.Fatal("the filter is wrong")
+				}
+			}
+		})
 	}
 }

@@ -16,10 +16,11 @@ import (
 )
 
 // BenchmarkExpiry lets events expire that lie scattered among at least five times as many others, as in a pass in the steady state.
-// The CPU time is that of both sites until 30 s after the last delete, less their idle use. Run it with -benchtime 1x.
+// The CPU time is that of both sites until 30 s after the last delete, less their idle use before or after, whichever is lower.
+// Few shards keep that small. Run it with -benchtime 1x.
 func BenchmarkExpiry(b *testing.B) {
-	const dueCount, keptPerDueCount, settleTime = 500_000, 5, 30 * time.Second
-	cluster := localclustertest.Start(b, localcluster.Options{StandbyNodeCount: 1, ShardCount: 64, Budgets: config.Budgets{Memory: 2 << 30}})
+	const dueCount, keptPerDueCount, settleTime = 1_000_000, 5, 30 * time.Second
+	cluster := localclustertest.Start(b, localcluster.Options{StandbyNodeCount: 1, ShardCount: 8, Budgets: config.Budgets{Memory: 2 << 30}})
 	db := localclustertest.OpenClient(b, cluster)
 	runPolicyCommand := func(arguments ...string) {
 		localclustertest.MustRunCommand(b, append([]string{"policy", "--dir", cluster.Directory()}, arguments...)...)
@@ -29,6 +30,11 @@ func BenchmarkExpiry(b *testing.B) {
 			sum += cluster.GetNodeUsage(node).CPUTime
 		}
 		return sum
+	}
+	measureIdleShare := func() float64 {
+		start := getCPUTime()
+		time.Sleep(settleTime / 3)
+		return float64(getCPUTime()-start) / float64(settleTime/3)
 	}
 	countExpiredRows := func() (sum float64) {
 		for _, node := range cluster.NodeIDs() {
@@ -52,10 +58,8 @@ func BenchmarkExpiry(b *testing.B) {
 
 	for _, start := range []string{"write", "field"} {
 		b.Run(start, func(b *testing.B) {
-			idleStart, expectedCount := getCPUTime(), countExpiredRows()+dueCount
-			time.Sleep(settleTime / 2)
+			expectedCount, idleShare := countExpiredRows()+dueCount, measureIdleShare()
 			startCPUTime, startTime := getCPUTime(), time.Now()
-			idleShare := float64(startCPUTime-idleStart) / float64(settleTime/2)
 			if start == "field" {
 				runPolicyCommand("set", "--prefix", "event/", "--ttl", "2m", "--ttl-field", "at")
 			} else {
@@ -72,7 +76,9 @@ func BenchmarkExpiry(b *testing.B) {
 			runPolicyCommand("remove", "--prefix", "event/")
 			time.Sleep(settleTime)
 			require.Equal(b, expectedCount, countExpiredRows())
-			b.ReportMetric((float64(getCPUTime()-startCPUTime)-idleShare*float64(time.Since(startTime)))/1e3/dueCount, "cpu-µs/row")
+			cpuTime, elapsed := getCPUTime()-startCPUTime, time.Since(startTime)
+			idleShare = min(idleShare, measureIdleShare())
+			b.ReportMetric((float64(cpuTime)-idleShare*float64(elapsed))/1e3/dueCount, "cpu-µs/row")
 			b.ReportMetric(idleShare, "idle-cores")
 		})
 	}

@@ -157,8 +157,10 @@ func TestLongerTTLStopsExpiryAtOnce(t *testing.T) {
 	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
 		for range 8 {
 			c.setRule("r/", checker.RetentionRule{TTL: time.Millisecond})
-			c.putNumberedRows(20)
-			c.process.sleep(s.drawDuration(2*time.Second, 6*time.Second))
+			// Each new horizon then makes some rows due on every shard.
+			for end := s.now + s.drawDuration(5*time.Second, 9*time.Second); s.now < end; c.process.sleep(50 * time.Millisecond) {
+				c.tryPut(fmt.Sprint("r/", s.now))
+			}
 			c.setRule("r/", checker.RetentionRule{TTL: day})
 			before := c.listKeys("r/")
 			if c.process.sleep(3 * time.Second); !slices.Equal(before, c.listKeys("r/")) {
