@@ -27,8 +27,9 @@ func (g *Gateway) IsLocalLeader(shard kv.ShardID) bool {
 
 // HasBackgroundCapacity reports whether neither the node's load, the standby's lag nor the commit archive is near a refusal of clients' calls.
 func (g *Gateway) HasBackgroundCapacity() bool {
-	lag := &g.admission.lag
-	return g.calls.overload.hasSpareCapacity() && lag.isWithin(lag.limit*backgroundLagPercent/100, g.env.Now()) && g.HasArchiveSpace()
+	load, lag := &g.calls.overload, &g.admission.lag
+	hasSpareCapacity := load.slowIntervalCount < slowIntervalLimit && load.callCount < load.callLimit/2 && load.byteCount < load.maxByteCount
+	return hasSpareCapacity && lag.isWithin(lag.limit*backgroundLagPercent/100, g.env.Now()) && g.HasArchiveSpace()
 }
 
 // HasArchiveSpace reports whether the commit archive has space. The gateway does not check that for a reserved transaction ID.
