@@ -16,7 +16,7 @@ It has a timestamp, and three readings that were taken after that timestamp had 
 |---|---|---|
 | Uptime | Only what a monotonic clock has measured. A node that takes over counts from when it first read the last sample. | Immutable periods |
 | Age | Uptime, plus a gap of less than a day between two samplers, if at least two wall clocks agree on it before and after | TTLs from the last write |
-| Trusted time | Age. It is never above the site's clock, follows that through a step of up to 1 s, and is set to it by `policy confirm-clock`. | TTLs from a JSON time |
+| Trusted time | Age. It is never above the site's clock, follows that through a step of up to 1 s, and is raised to it by `policy confirm-clock` or the first such TTL. | TTLs from a JSON time |
 
 A **horizon** for a period is the timestamp of the last sample that is at least that old. Every row at or below it is older. A row above it counts as young,
 so rows from before the first sample count from that sample. Samples are keyed by age, so a horizon takes one reverse scan, and one more per outage for uptime.
@@ -57,6 +57,30 @@ pending write (C6) and `Add`s beside each other. A refusal is a value failure th
 of its idempotency key from another shard, and a stale read is still retried.
 
 The error is `PERMISSION_DENIED` with `immutable` set, which older clients already treat as final.
+
+## Measurements
+
+`go test -tags slow ./internal/testing/e2e -run '^$' -bench Expiry -benchtime 1x` expires events of 128 bytes that lie among five or six times as many others. Three primary nodes and one standby node shared
+two cores of a busy machine. The CPU time is that of both sites until 30 s after the last delete, less their idle use. Each line is one run.
+
+| Shards, due rows | TTL from | CPU per row | Rows/s | Idle cores |
+|---|---|---|---|---|
+| 64, 500,000 | the last write | 10.5 µs | 139,000 | 0.60 |
+| 64, 500,000 | a JSON time, validating every row | 18.0 µs | 108,000 | 0.56 |
+| 8, 1,000,000 | the last write | 9.8 µs | 188,000 | 0.42 |
+| 8, 1,000,000 | a JSON time, validating only candidates | 15.0 µs | 138,000 | 0.43 |
+
+The idle use is about twice the work, so a figure may be wrong by a few microseconds. The target is a tenth of a `freight` commit of 36b4e663. That is 13 µs by its published 130 µs at the peak
+on a quiet machine, which the JSON time misses, and 64 µs by the 638 µs that it took on these two cores at 3,000 commits/s. Expiry has not run beside the peak load.
+
+Strict parsing takes 0.8 µs per row. So the filter first searches for the text of the field's name, and parses only a row whose single candidate has passed. The two JSON lines differ in their
+shard count too, so they do not isolate that gain.
+
+Wrong guesses:
+
+- A pass could start after a restart before the first search for horizons, find nothing, and wait 12 hours. It now waits for current horizons.
+- The first test of a lengthened TTL passed without the condition on the catalog, because no row was due when a stale pass ran. Its mutant showed that.
+- A confirmation was first a counter, after which the next sampler took its site's time. It is now the confirmed time itself, so a clock that goes wrong later gains nothing from it.
 
 ## Interactions
 

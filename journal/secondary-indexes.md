@@ -40,6 +40,13 @@ A row beyond a limit makes it `FAILED`. `DROPPING` stops the derivation, and the
 
 A query scans the entries, and then reads the catalog and the rows at the same timestamp. It answers only if the index is ready there, and checks that each row derives its entry.
 
+## Before it gets an API
+
+- The query belongs into `Scan`, so that streams, budgets and the clients' paging apply. It needs authorization by the index's prefix, also for the entry range in a commit's reads.
+- A query that finds no row under a durable prefix must wait for the standby (D1). Leaders mark only reads of client keys.
+- A transaction's query does not see its own buffered writes.
+- Unique and global indexes, `index verify`, and the two cells below that are not built.
+
 ## Interactions
 
 | Event | Result |
