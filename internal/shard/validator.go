@@ -154,7 +154,9 @@ func newValueLimits(t *transaction, keyCount int) func(key []byte) int {
 			comparedBytes[string(condition.Key)] = max(comparedBytes[string(condition.Key)], len(condition.Value))
 		}
 	}
-	return func(key []byte) int { return max(smallValueBytes, comparedBytes[string(key)], largeOldValueBytes[string(key)]) }
+	return func(key []byte) int {
+		return max(smallValueBytes, comparedBytes[string(key)], largeOldValueBytes[string(key)])
+	}
 }
 
 // listEvaluatedKeys returns the keys whose rows evaluate reads.

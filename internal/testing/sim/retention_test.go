@@ -241,4 +241,3 @@ func (s *simulation) retainRowsAmidFaults(p *process) {
 func TestRetentionUnderFaults(t *testing.T) {
 	runSeeds(t, Options{}, (*simulation).retainRowsAmidFaults, 12, expiredRowCountName, outlastedRowCountName, refusedRowCountName)
 }
-
