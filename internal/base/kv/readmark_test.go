@@ -57,6 +57,16 @@ func TestManyReadsMarkOnlyTheirTagOrPrefix(t *testing.T) {
 }
 
 // Among 10,000 keys, about 12 pairs share one of the 2^22 slots.
+func TestReadOfAnIndexMarksEveryKeyOfItsShard(t *testing.T) {
+	const shardCount = 4
+	key := []byte("shipment/{1}")
+	entries := []kv.Range{kv.PrefixRange([]byte(kv.IndexKeyPrefix + "00000001"))}
+	mark, _, isMarked := kv.Mutations(nil).WithReadMarks(nil, entries, kv.KeyReadMarkLevel, kv.ShardOfKey(key, shardCount), shardCount).Cut()
+	if !isMarked || !slices.Contains(kv.ListReadMarks(key, shardCount), kv.ReadMark(mark.Key)) {
+		t.Errorf("the mark %q does not cover key %q", mark.Key, key)
+	}
+}
+
 func TestReadMarksOfDistinctKeysShareSlots(t *testing.T) {
 	keys, collisionCount := map[kv.ReadMark][]byte{}, 0
 	for index := range 10_000 {

@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/harness/checker"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
@@ -113,6 +115,58 @@ func TestToolsObeyRetentionAndRestoreIsExempt(t *testing.T) {
 	restored.expectOutput("filed", "get", "customs/1")
 	restored.run("get", "quote/open")
 	restored.run("get", "quote/text")
+}
+
+func TestRetentionWithPrefixTokensDurabilityAndFeeds(t *testing.T) {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1, ShardCount: 2, UseTLS: true})
+	c, db := commandLine{t: t, directory: cluster.Directory()}, localclustertest.OpenClient(t, cluster)
+	c.run("policy", "set", "--prefix", "customs/", "--durability", "standby", "--ttl", "1s")
+	c.run("policy", "set", "--prefix", "customs/kept/", "--immutable-for", "1d")
+	tokenFile := writeTemporaryFile(t, c.run("token", "create", "team", "--role", "write", "--write-prefix", "customs/"))
+	c.waitForOutput("", "put", "customs/kept/1", "filed", "--token-file", tokenFile)
+	c.expectFailure("immutable period", "delete", "customs/kept/1", "--token-file", tokenFile)
+	c.expectFailure("needs role admin", "policy", "remove", "--prefix", "customs/kept/", "--confirm-shortening", "--token-file", tokenFile)
+	c.expectFailure("needs role admin", "policy", "confirm-clock", "--token-file", tokenFile)
+	// Even an administrator cannot forge an age.
+	require.ErrorIs(t, db.Put(t.Context(), []byte(kv.ClockKeyPrefix+"forged"), nil), client.ErrPermissionDenied)
+
+	var write client.OneShot
+	write.Put([]byte("customs/draft"), nil)
+	result, err := db.Commit(t.Context(), &write)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	start := client.ReadPoint{Timestamp: result.CommitTimestamp, Timeline: result.Timeline}
+	for batch, err := range db.Watch(ctx, client.WatchOptions{After: start, IncludeSystemKeys: true}) {
+		if require.NoError(t, err); len(batch.Transactions) > 0 {
+			mutations := batch.Transactions[0].Mutations
+			require.Len(t, mutations, 1)
+			require.Equal(t, client.MutationDelete, mutations[0].Kind)
+			require.Equal(t, "customs/draft", string(mutations[0].Key))
+			break
+		}
+	}
+	c.waitForFailure("not found", "get", "customs/draft", "--standby")
+	c.expectOutput("filed", "get", "customs/kept/1", "--standby")
+}
+
+func TestReleaseGetsExpiryOnlyAfterFinalization(t *testing.T) {
+	if getReleaseVersion(t) != version.V5 {
+		t.Skip("needs a deployment of 36b4e663")
+	}
+	previous, current := startRelease(t, "--primary-nodes", "1", "--standby-nodes", "1")
+	previous.run("put", "event/1", "old")
+	current.run("local", "restart", "2")
+	current.run("local", "restart", "1")
+	setTTL := []string{"policy", "set", "--prefix", "event/", "--ttl", "1s"}
+	current.waitForFailure("need deployment version 6", setTTL...)
+	current.waitForOutput("on both sites", "upgrade", "finalize")
+	current.waitForOutput("has the policy", setTTL...)
+	current.waitForOutput("has the policy", "policy", "set", "--prefix", "customs/", "--immutable-for", "1d")
+	previous.run("put", "customs/1", "filed")
+	previous.expectFailure(`permission denied: the row is within the immutable period`, "delete", "customs/1")
+	previous.waitForFailure("not found", "get", "event/1")
 }
 
 // recordRetention reads and writes keys under prefix until ctx ends, and returns their states.

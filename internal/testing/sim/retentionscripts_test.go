@@ -218,6 +218,25 @@ func TestOnlyOneConcurrentInsertOfImmutableRowCommits(t *testing.T) {
 	})
 }
 
+func TestRepeatedCommitOfImmutableRowKeepsItsOutcome(t *testing.T) {
+	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
+		c.setRule("r/", checker.RetentionRule{ImmutableFor: day})
+		for _, isFirst := range []bool{true, false} {
+			commit := &pb.CommitRequest{TransactionId: c.call(&pb.Request{Begin: &pb.BeginRequest{}}).Begin.TransactionId, Repeatable: true}
+			for index := range 8 {
+				commit.Mutations = append(commit.Mutations, newPut(fmt.Appendf(nil, "r/%d", index), nil))
+			}
+			original, repeat := c.call(&pb.Request{Commit: commit.CloneVT()}), c.call(&pb.Request{Commit: commit.CloneVT()})
+			resolution := c.call(&pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}).GetResolve()
+			timestamp := original.GetCommit().GetCommitTimestamp()
+			if original.Error.GetImmutable() == isFirst || repeat.Error.GetAborted() == isFirst || repeat.Commit.GetCommitTimestamp() != timestamp ||
+				resolution == nil || resolution.CommitTimestamp != timestamp {
+				s.fail("immutability", "a commit got {%v}, its repeat {%v}, and its resolution {%v}", original, repeat, resolution)
+			}
+		}
+	})
+}
+
 func TestExpiryWaitsForRestoreButNotForDiskSpace(t *testing.T) {
 	runPolicyScript(t, siteShape{1, 1}, func(s *simulation, c policyClient) {
 		c.commitMutations(newPut([]byte(kv.RestoreJobKey), nil))
