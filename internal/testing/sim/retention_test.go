@@ -123,7 +123,7 @@ func (c policyClient) listKeys(prefix string) (keys []string) {
 type retentionHistory struct {
 	prefix string
 	rule   checker.RetentionRule
-	states map[uint64][]checker.RowState
+	states map[*timeline][]checker.RowState
 }
 
 // runOperation reads some keys of history. It then writes or deletes up to two of them, on one shard or on two.
@@ -141,7 +141,8 @@ func (c policyClient) runOperation(history *retentionHistory, keyCount int) {
 		var row retainedRow
 		_ = json.Unmarshal(value, &row) // An absent row has no times.
 		state := checker.RowState{Key: string(key), Timestamp: timestamp, Version: version, WriteStart: row.Start, FieldTime: row.At, End: s.getTrueTime()}
-		history.states[read.ReadPoint.Timeline] = append(history.states[read.ReadPoint.Timeline], state)
+		line := s.monitor.timelines[read.ReadPoint.Timeline]
+		history.states[line] = append(history.states[line], state)
 	}
 	for index, value := range read.Values {
 		record(keys[index], value.Value, read.ReadPoint.Timestamp, value.Version)
@@ -182,7 +183,7 @@ func (s *simulation) checkRetention(history *retentionHistory) {
 		var states []checker.RowState
 		for _, origin := range s.monitor.timelineOrder {
 			limit, _ := line.getSharedLimit(origin)
-			states = append(states, slices.DeleteFunc(slices.Clone(history.states[origin.getID()]), func(state checker.RowState) bool { return state.Timestamp > uint64(limit) })...)
+			states = append(states, slices.DeleteFunc(slices.Clone(history.states[origin]), func(state checker.RowState) bool { return state.Timestamp > uint64(limit) })...)
 		}
 		counts, err := checker.CheckRetention(history.rule, states)
 		if err != nil {
@@ -206,7 +207,7 @@ func (s *simulation) retainRowsAmidFaults(p *process) {
 	p.sleep(time.Second)
 	for _, history := range histories {
 		policyClient{s, p}.setRule(history.prefix, history.rule)
-		history.states = map[uint64][]checker.RowState{}
+		history.states = map[*timeline][]checker.RowState{}
 		for range 3 {
 			clients = append(clients, s.startProcess(func(p *process) {
 				for ; ; p.sleep(s.drawDuration(0, drawElement(s, time.Millisecond, 300*time.Millisecond))) {
@@ -235,6 +236,9 @@ func (s *simulation) retainRowsAmidFaults(p *process) {
 	}
 	for _, history := range histories {
 		s.checkRetention(history)
+	}
+	if s.counts[outlastedRowCountName] == 0 {
+		s.fail("retention", "no row has outlasted its immutable period")
 	}
 }
 
