@@ -2301,7 +2301,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure2\x95\x0f\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure2\xea\x0f\n" +
 	"\x05Admin\x12C\n" +
 	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
 	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01\x12S\n" +
@@ -2322,7 +2322,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\rEstimateUsage\x12!.plimsoll.v1.EstimateUsageRequest\x1a\".plimsoll.v1.EstimateUsageResponse\x12J\n" +
 	"\tSetPolicy\x12\x1d.plimsoll.v1.SetPolicyRequest\x1a\x1e.plimsoll.v1.SetPolicyResponse\x12S\n" +
 	"\fRemovePolicy\x12 .plimsoll.v1.RemovePolicyRequest\x1a!.plimsoll.v1.RemovePolicyResponse\x12S\n" +
-	"\fListPolicies\x12 .plimsoll.v1.ListPoliciesRequest\x1a!.plimsoll.v1.ListPoliciesResponse\x12_\n" +
+	"\fListPolicies\x12 .plimsoll.v1.ListPoliciesRequest\x1a!.plimsoll.v1.ListPoliciesResponse\x12S\n" +
+	"\fConfirmClock\x12 .plimsoll.v1.ConfirmClockRequest\x1a!.plimsoll.v1.ConfirmClockResponse\x12_\n" +
 	"\x10ListAuditRecords\x12$.plimsoll.v1.ListAuditRecordsRequest\x1a%.plimsoll.v1.ListAuditRecordsResponse\x12V\n" +
 	"\rRecordCommand\x12!.plimsoll.v1.RecordCommandRequest\x1a\".plimsoll.v1.RecordCommandResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
@@ -2382,25 +2383,27 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*SetPolicyRequest)(nil),                 // 38: plimsoll.v1.SetPolicyRequest
 	(*RemovePolicyRequest)(nil),              // 39: plimsoll.v1.RemovePolicyRequest
 	(*ListPoliciesRequest)(nil),              // 40: plimsoll.v1.ListPoliciesRequest
-	(*ListAuditRecordsRequest)(nil),          // 41: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 42: plimsoll.v1.RecordCommandRequest
-	(*CompactionProgress)(nil),               // 43: plimsoll.v1.CompactionProgress
-	(*ImagePart)(nil),                        // 44: plimsoll.v1.ImagePart
-	(*ListSnapshotsResponse)(nil),            // 45: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 46: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 47: plimsoll.v1.ListLostTransactionsResponse
-	(*FindLostTransactionsResponse)(nil),     // 48: plimsoll.v1.FindLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 49: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 50: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 51: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 52: plimsoll.v1.PurgeLostTransactionsResponse
-	(*SampleLoadResponse)(nil),               // 53: plimsoll.v1.SampleLoadResponse
-	(*EstimateUsageResponse)(nil),            // 54: plimsoll.v1.EstimateUsageResponse
-	(*SetPolicyResponse)(nil),                // 55: plimsoll.v1.SetPolicyResponse
-	(*RemovePolicyResponse)(nil),             // 56: plimsoll.v1.RemovePolicyResponse
-	(*ListPoliciesResponse)(nil),             // 57: plimsoll.v1.ListPoliciesResponse
-	(*ListAuditRecordsResponse)(nil),         // 58: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 59: plimsoll.v1.RecordCommandResponse
+	(*ConfirmClockRequest)(nil),              // 41: plimsoll.v1.ConfirmClockRequest
+	(*ListAuditRecordsRequest)(nil),          // 42: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 43: plimsoll.v1.RecordCommandRequest
+	(*CompactionProgress)(nil),               // 44: plimsoll.v1.CompactionProgress
+	(*ImagePart)(nil),                        // 45: plimsoll.v1.ImagePart
+	(*ListSnapshotsResponse)(nil),            // 46: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 47: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 48: plimsoll.v1.ListLostTransactionsResponse
+	(*FindLostTransactionsResponse)(nil),     // 49: plimsoll.v1.FindLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 50: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 51: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 52: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 53: plimsoll.v1.PurgeLostTransactionsResponse
+	(*SampleLoadResponse)(nil),               // 54: plimsoll.v1.SampleLoadResponse
+	(*EstimateUsageResponse)(nil),            // 55: plimsoll.v1.EstimateUsageResponse
+	(*SetPolicyResponse)(nil),                // 56: plimsoll.v1.SetPolicyResponse
+	(*RemovePolicyResponse)(nil),             // 57: plimsoll.v1.RemovePolicyResponse
+	(*ListPoliciesResponse)(nil),             // 58: plimsoll.v1.ListPoliciesResponse
+	(*ConfirmClockResponse)(nil),             // 59: plimsoll.v1.ConfirmClockResponse
+	(*ListAuditRecordsResponse)(nil),         // 60: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 61: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	20, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -2443,31 +2446,33 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	38, // 37: plimsoll.v1.Admin.SetPolicy:input_type -> plimsoll.v1.SetPolicyRequest
 	39, // 38: plimsoll.v1.Admin.RemovePolicy:input_type -> plimsoll.v1.RemovePolicyRequest
 	40, // 39: plimsoll.v1.Admin.ListPolicies:input_type -> plimsoll.v1.ListPoliciesRequest
-	41, // 40: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	42, // 41: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	2,  // 42: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	21, // 43: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	15, // 44: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	18, // 45: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	43, // 46: plimsoll.v1.Admin.CompactTables:output_type -> plimsoll.v1.CompactionProgress
-	44, // 47: plimsoll.v1.Admin.ReadImage:output_type -> plimsoll.v1.ImagePart
-	45, // 48: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	46, // 49: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	47, // 50: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	48, // 51: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
-	49, // 52: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	50, // 53: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	51, // 54: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	52, // 55: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	53, // 56: plimsoll.v1.Admin.SampleLoad:output_type -> plimsoll.v1.SampleLoadResponse
-	54, // 57: plimsoll.v1.Admin.EstimateUsage:output_type -> plimsoll.v1.EstimateUsageResponse
-	55, // 58: plimsoll.v1.Admin.SetPolicy:output_type -> plimsoll.v1.SetPolicyResponse
-	56, // 59: plimsoll.v1.Admin.RemovePolicy:output_type -> plimsoll.v1.RemovePolicyResponse
-	57, // 60: plimsoll.v1.Admin.ListPolicies:output_type -> plimsoll.v1.ListPoliciesResponse
-	58, // 61: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	59, // 62: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	42, // [42:63] is the sub-list for method output_type
-	21, // [21:42] is the sub-list for method input_type
+	41, // 40: plimsoll.v1.Admin.ConfirmClock:input_type -> plimsoll.v1.ConfirmClockRequest
+	42, // 41: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	43, // 42: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 43: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	21, // 44: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	15, // 45: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	18, // 46: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	44, // 47: plimsoll.v1.Admin.CompactTables:output_type -> plimsoll.v1.CompactionProgress
+	45, // 48: plimsoll.v1.Admin.ReadImage:output_type -> plimsoll.v1.ImagePart
+	46, // 49: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	47, // 50: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	48, // 51: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	49, // 52: plimsoll.v1.Admin.FindLostTransactions:output_type -> plimsoll.v1.FindLostTransactionsResponse
+	50, // 53: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	51, // 54: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	52, // 55: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	53, // 56: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	54, // 57: plimsoll.v1.Admin.SampleLoad:output_type -> plimsoll.v1.SampleLoadResponse
+	55, // 58: plimsoll.v1.Admin.EstimateUsage:output_type -> plimsoll.v1.EstimateUsageResponse
+	56, // 59: plimsoll.v1.Admin.SetPolicy:output_type -> plimsoll.v1.SetPolicyResponse
+	57, // 60: plimsoll.v1.Admin.RemovePolicy:output_type -> plimsoll.v1.RemovePolicyResponse
+	58, // 61: plimsoll.v1.Admin.ListPolicies:output_type -> plimsoll.v1.ListPoliciesResponse
+	59, // 62: plimsoll.v1.Admin.ConfirmClock:output_type -> plimsoll.v1.ConfirmClockResponse
+	60, // 63: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	61, // 64: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	43, // [43:65] is the sub-list for method output_type
+	21, // [21:43] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name

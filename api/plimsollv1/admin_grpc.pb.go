@@ -38,6 +38,7 @@ const (
 	Admin_SetPolicy_FullMethodName                 = "/plimsoll.v1.Admin/SetPolicy"
 	Admin_RemovePolicy_FullMethodName              = "/plimsoll.v1.Admin/RemovePolicy"
 	Admin_ListPolicies_FullMethodName              = "/plimsoll.v1.Admin/ListPolicies"
+	Admin_ConfirmClock_FullMethodName              = "/plimsoll.v1.Admin/ConfirmClock"
 	Admin_ListAuditRecords_FullMethodName          = "/plimsoll.v1.Admin/ListAuditRecords"
 	Admin_RecordCommand_FullMethodName             = "/plimsoll.v1.Admin/RecordCommand"
 )
@@ -88,10 +89,12 @@ type AdminClient interface {
 	EstimateUsage(ctx context.Context, in *EstimateUsageRequest, opts ...grpc.CallOption) (*EstimateUsageResponse, error)
 	// SetPolicy declares settings for a key prefix, on the primary. They apply to every request that starts after it has returned.
 	SetPolicy(ctx context.Context, in *SetPolicyRequest, opts ...grpc.CallOption) (*SetPolicyResponse, error)
-	// RemovePolicy removes all settings of a prefix.
+	// RemovePolicy removes settings of a prefix.
 	RemovePolicy(ctx context.Context, in *RemovePolicyRequest, opts ...grpc.CallOption) (*RemovePolicyResponse, error)
 	// ListPolicies returns the primary's policies.
 	ListPolicies(ctx context.Context, in *ListPoliciesRequest, opts ...grpc.CallOption) (*ListPoliciesResponse, error)
+	// ConfirmClock lets expiry by JSON times follow a jump of the primary's clocks, which it otherwise ignores.
+	ConfirmClock(ctx context.Context, in *ConfirmClockRequest, opts ...grpc.CallOption) (*ConfirmClockResponse, error)
 	// ListAuditRecords returns the administrative commands that this node has received.
 	ListAuditRecords(ctx context.Context, in *ListAuditRecordsRequest, opts ...grpc.CallOption) (*ListAuditRecordsResponse, error)
 	// RecordCommand adds a command that the caller runs by itself, such as a restore, to this node's audit log. It needs the role read.
@@ -323,6 +326,16 @@ func (c *adminClient) ListPolicies(ctx context.Context, in *ListPoliciesRequest,
 	return out, nil
 }
 
+func (c *adminClient) ConfirmClock(ctx context.Context, in *ConfirmClockRequest, opts ...grpc.CallOption) (*ConfirmClockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmClockResponse)
+	err := c.cc.Invoke(ctx, Admin_ConfirmClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListAuditRecords(ctx context.Context, in *ListAuditRecordsRequest, opts ...grpc.CallOption) (*ListAuditRecordsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListAuditRecordsResponse)
@@ -389,10 +402,12 @@ type AdminServer interface {
 	EstimateUsage(context.Context, *EstimateUsageRequest) (*EstimateUsageResponse, error)
 	// SetPolicy declares settings for a key prefix, on the primary. They apply to every request that starts after it has returned.
 	SetPolicy(context.Context, *SetPolicyRequest) (*SetPolicyResponse, error)
-	// RemovePolicy removes all settings of a prefix.
+	// RemovePolicy removes settings of a prefix.
 	RemovePolicy(context.Context, *RemovePolicyRequest) (*RemovePolicyResponse, error)
 	// ListPolicies returns the primary's policies.
 	ListPolicies(context.Context, *ListPoliciesRequest) (*ListPoliciesResponse, error)
+	// ConfirmClock lets expiry by JSON times follow a jump of the primary's clocks, which it otherwise ignores.
+	ConfirmClock(context.Context, *ConfirmClockRequest) (*ConfirmClockResponse, error)
 	// ListAuditRecords returns the administrative commands that this node has received.
 	ListAuditRecords(context.Context, *ListAuditRecordsRequest) (*ListAuditRecordsResponse, error)
 	// RecordCommand adds a command that the caller runs by itself, such as a restore, to this node's audit log. It needs the role read.
@@ -463,6 +478,9 @@ func (UnimplementedAdminServer) RemovePolicy(context.Context, *RemovePolicyReque
 }
 func (UnimplementedAdminServer) ListPolicies(context.Context, *ListPoliciesRequest) (*ListPoliciesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListPolicies not implemented")
+}
+func (UnimplementedAdminServer) ConfirmClock(context.Context, *ConfirmClockRequest) (*ConfirmClockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmClock not implemented")
 }
 func (UnimplementedAdminServer) ListAuditRecords(context.Context, *ListAuditRecordsRequest) (*ListAuditRecordsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAuditRecords not implemented")
@@ -812,6 +830,24 @@ func _Admin_ListPolicies_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ConfirmClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmClockRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmClock(ctx, req.(*ConfirmClockRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListAuditRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListAuditRecordsRequest)
 	if err := dec(in); err != nil {
@@ -918,6 +954,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListPolicies",
 			Handler:    _Admin_ListPolicies_Handler,
+		},
+		{
+			MethodName: "ConfirmClock",
+			Handler:    _Admin_ConfirmClock_Handler,
 		},
 		{
 			MethodName: "ListAuditRecords",

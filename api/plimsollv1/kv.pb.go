@@ -2288,8 +2288,10 @@ type Error struct {
 	ForkTimestamp uint64 `protobuf:"varint,7,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	// With HISTORY_EXPIRED: a node that has not answered may still have the position.
 	HasUnreachableSource bool `protobuf:"varint,120,opt,name=has_unreachable_source,json=hasUnreachableSource,proto3" json:"has_unreachable_source,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With PERMISSION_DENIED: the row of key is within the immutable period of its prefix, so no caller may change or delete it yet.
+	Immutable     bool `protobuf:"varint,420,opt,name=immutable,proto3" json:"immutable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2395,6 +2397,13 @@ func (x *Error) GetForkTimestamp() uint64 {
 func (x *Error) GetHasUnreachableSource() bool {
 	if x != nil {
 		return x.HasUnreachableSource
+	}
+	return false
+}
+
+func (x *Error) GetImmutable() bool {
+	if x != nil {
+		return x.Immutable
 	}
 	return false
 }
@@ -3064,7 +3073,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
 	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\x12%\n" +
 	"\x0eawaits_standby\x18\x1f \x01(\bR\rawaitsStandby\x12)\n" +
-	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\xc7\x05\n" +
+	"\x10attachment_count\x18  \x01(\x04R\x0fattachmentCount\"\xe6\x05\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -3076,7 +3085,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x12byte_rate_exceeded\x183 \x01(\bR\x10byteRateExceeded\x12!\n" +
 	"\fnot_prepared\x18\x06 \x01(\bR\vnotPrepared\x12%\n" +
 	"\x0efork_timestamp\x18\a \x01(\x04R\rforkTimestamp\x124\n" +
-	"\x16has_unreachable_source\x18x \x01(\bR\x14hasUnreachableSource\"\xb0\x02\n" +
+	"\x16has_unreachable_source\x18x \x01(\bR\x14hasUnreachableSource\x12\x1d\n" +
+	"\timmutable\x18\xa4\x03 \x01(\bR\timmutable\"\xb0\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +

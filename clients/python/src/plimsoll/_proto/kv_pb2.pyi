@@ -382,7 +382,7 @@ class GetTopologyResponse(_message.Message):
     def __init__(self, deployment_id: _Optional[str] = ..., node_id: _Optional[int] = ..., site: _Optional[str] = ..., role: _Optional[_Union[SiteRole, str]] = ..., timelines: _Optional[_Iterable[int]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., shard_leaders: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ..., replica_shards: _Optional[_Iterable[int]] = ..., awaits_standby: _Optional[bool] = ..., attachment_count: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "key", "permanent", "lock_priority", "aborted", "node_overloaded", "byte_rate_exceeded", "not_prepared", "fork_timestamp", "has_unreachable_source")
+    __slots__ = ("code", "message", "key", "permanent", "lock_priority", "aborted", "node_overloaded", "byte_rate_exceeded", "not_prepared", "fork_timestamp", "has_unreachable_source", "immutable")
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         CODE_UNSPECIFIED: _ClassVar[Error.Code]
@@ -426,6 +426,7 @@ class Error(_message.Message):
     NOT_PREPARED_FIELD_NUMBER: _ClassVar[int]
     FORK_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     HAS_UNREACHABLE_SOURCE_FIELD_NUMBER: _ClassVar[int]
+    IMMUTABLE_FIELD_NUMBER: _ClassVar[int]
     code: Error.Code
     message: str
     key: bytes
@@ -437,7 +438,8 @@ class Error(_message.Message):
     not_prepared: bool
     fork_timestamp: int
     has_unreachable_source: bool
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., key: _Optional[bytes] = ..., permanent: _Optional[bool] = ..., lock_priority: _Optional[int] = ..., aborted: _Optional[bool] = ..., node_overloaded: _Optional[bool] = ..., byte_rate_exceeded: _Optional[bool] = ..., not_prepared: _Optional[bool] = ..., fork_timestamp: _Optional[int] = ..., has_unreachable_source: _Optional[bool] = ...) -> None: ...
+    immutable: bool
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., key: _Optional[bytes] = ..., permanent: _Optional[bool] = ..., lock_priority: _Optional[int] = ..., aborted: _Optional[bool] = ..., node_overloaded: _Optional[bool] = ..., byte_rate_exceeded: _Optional[bool] = ..., not_prepared: _Optional[bool] = ..., fork_timestamp: _Optional[int] = ..., has_unreachable_source: _Optional[bool] = ..., immutable: _Optional[bool] = ...) -> None: ...
 
 class Request(_message.Message):
     __slots__ = ("id", "begin", "get", "scan", "commit", "resolve", "pin_snapshot", "get_topology")
