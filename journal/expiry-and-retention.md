@@ -80,6 +80,8 @@ Wrong guesses:
 
 - A pass could start after a restart before the first search for horizons, find nothing, and wait 12 hours. It now waits for current horizons.
 - The first test of a lengthened TTL passed without the condition on the catalog, because no row was due when a stale pass ran. Its mutant showed that.
+- The first sweep looked states up by the wrong timeline ID, and checked 89 of 100 seeds against no expiry. It now fails a seed in which no period ends.
+- One seed then expired a row an hour early. Its fault had made two of three clocks wrong during a restart of the whole site, which is the stated limit. The fault now keeps to one machine per site.
 - A confirmation was first a counter, after which the next sampler took its site's time. It is now the confirmed time itself, so a clock that goes wrong later gains nothing from it.
 
 ## Interactions

@@ -220,9 +220,11 @@ func (s *simulation) retainRowsAmidFaults(p *process) {
 	s.faults.clientsPausedUntil = s.now + 7*time.Second
 	p.sleep(7 * time.Second)
 	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return kind.name == "wall clock jump" })
+	// A site gets further machines, and two wrong clocks can be a majority.
+	initialMachines := map[string][]*machine{east: s.listMachines(east), west: s.listMachines(west)}
 	kinds = append(s.drawFaultKinds(kinds), faultKind{name: "wrong clock", inject: func(s *simulation) bool {
 		site := s.drawSite()
-		s.listMachines(site)[int(s.options.Seed)%len(s.listMachines(site))].wallClockOffset = drawElement(s, day, day-time.Hour, time.Hour, 0, -time.Hour)
+		initialMachines[site][int(s.options.Seed)%len(initialMachines[site])].wallClockOffset = drawElement(s, day, day-time.Hour, time.Hour, 0, -time.Hour)
 		s.faults.hasClockJumped[site] = true
 		return true
 	}})
