@@ -67,7 +67,7 @@ func (p pageTest) waitForCondition(expression string) {
 	p.t.Helper()
 	var text string
 	for ; ; time.Sleep(100 * time.Millisecond) {
-		result, err := chromedp.Run(p.browser, chromedp.Evaluate[string]("("+expression+`) ? "" : "text: " + document.body.innerText`))
+		result, err := chromedp.Run(p.browser, chromedp.Evaluate[string]("("+expression+`) ? "" : "text: " + document.body?.innerText`))
 		if err != nil {
 			p.t.Fatalf("waiting for %s: %v; the page had the %s", expression, err, text)
 		}
@@ -80,7 +80,7 @@ func (p pageTest) waitForCondition(expression string) {
 // waitForText waits until the visible text matches all of the regular expressions at once.
 func (p pageTest) waitForText(patterns ...string) {
 	p.t.Helper()
-	p.waitForCondition("[/" + strings.Join(patterns, "/, /") + "/].every((pattern) => pattern.test(document.body.innerText))")
+	p.waitForCondition("[/" + strings.Join(patterns, "/, /") + "/].every((pattern) => pattern.test(document.body?.innerText ?? \"\"))")
 }
 
 func (p pageTest) requireNoText(pattern string) {
