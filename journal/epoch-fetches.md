@@ -55,3 +55,7 @@ which may include one batch before the round starts. Means in ms, by node:
 | New, 150,000, from 4 s after 16 busy loops began beside the control leader | 5.7 to 8.5 | 5.5 to 8.3 | 0.97 to 1.11 |
 
 On these machines the sequencer happened to be on a fast one, and the change did not move the median at 300,000 commits/s (31 ms before, 33 after).
+
+## A question for 100 machines
+
+Local nodes share their cores, so they cannot show whether the control nodes of a large site are still the busiest, or what the relays' round trip costs.

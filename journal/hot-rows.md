@@ -400,7 +400,9 @@ P4 forbids a function to see a value before that is committed, and a commit need
 3. That one syncs it, and the news travels to the next client.
 
 A relayed grant takes exactly these three crossings and one sync. The only design with fewer has clients send to all replicas, as in Fast Paxos. That makes two crossings, but needs all three replicas,
-so it fails with one down, which is when rows saturate. Its bound is a factor of 1.5 with a free sync. Across shards, the commit is known only where the votes meet, which the next client could do itself at the same three crossings.
-Today that takes five: the votes go to the client, and the decision goes back. So at most 1.67 remains there.
+so it fails with one down, which is when rows saturate. Its bound is a factor of 1.5 with a free sync.
 
-Doubling needs the function to run at the leader, or to see an uncommitted value. `Add`, the steps of a one-shot transaction and `ReadPendingWrites` offer those.
+Across shards, the same three crossings are the minimum, if the next client collected the acknowledgments of every shard. So that rate cannot exceed the rate of one shard, of which it already had
+60 to 73% in section 9. At most a factor of 1.7 remains there, and was not built.
+
+Doubling needs the function to run at the leader, or to see an uncommitted value. `Add` and `ReadPendingWrites` offer those.
