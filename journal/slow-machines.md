@@ -90,3 +90,8 @@ The catch-up needed no further pacing. The fall to 45,000 commits/s that was onc
 
 Node 1 of that run lost up to 2.6 cores to its host. It gave up the sequencer 1.7 s after its start, and drained three times, for 12 to 21 s or longer. Once a second node drained with it while a
 third was dead, and the p99 rose to 184 ms. The limit of a third is now rounded down.
+
+## What was kept
+
+The ordinary shedding and [balancing](leader-balancing.md) stay. A hot shard or a slower processor causes no wait for other processes, and at 300,000 commits/s they had moved up to 5 of 11 leaderships
+off machines whose steal time was below the verdict's limit. So does the rule that counts an agent's pauses as a slow network, because a CPU quota or `SIGSTOP` may not show in the run queues.

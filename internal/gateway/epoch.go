@@ -282,7 +282,7 @@ func (f *epochFetcher) tick() {
 	switch now := f.env.Now(); {
 	case f.countInFlight() > 0:
 		f.unansweredTickCount++
-		if now-f.sendTime >= timing.EpochRetransmitInterval {
+		if now-f.sendTime >= f.relays.GetRetransmitTimeout() {
 			f.sendRequest(0, false)
 		}
 	case now.Truncate(timing.IdleFetchInterval) > f.sendTime || f.newest == 0:
@@ -294,7 +294,7 @@ func (f *epochFetcher) tick() {
 func (f *epochFetcher) compareClock(node kv.NodeID, response *wire.EpochResponse) {
 	isOwnFetch := fetchNumber(response.Sequence-f.sequenceBase) <= f.started
 	if isOwnFetch && response.IsRelayed {
-		f.relays.RecordResponse(node)
+		f.relays.RecordResponse(node, f.env.Now()-time.Duration(response.RequestWallTime-f.initialOrigin))
 		node = kv.NodeOfReplica(response.ReplicaId)
 	}
 	if isOwnFetch && node != f.self && response.RequestWallTime != 0 {

@@ -12,14 +12,15 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const (
 	// maxFetchCount bounds the fetches whose responses a relay awaits. A further one replaces the oldest.
 	maxFetchCount = 16
-	// A request waits at the relay for at most a gateway's round divided by roundDivisor.
-	roundDivisor = 2
+	// With maxOverlapCount fetches unanswered, the control nodes are overloaded or the fetches are lost.
+	maxOverlapCount = 4
 	// sequenceRange is more than a process can use, and too little for two random bases to overlap.
 	sequenceRange = 1 << 40
 )
@@ -50,10 +51,11 @@ type Relay struct {
 	// interval is the age at which an unanswered fetch no longer holds back the next one.
 	interval time.Duration
 	// waiting has at most one request per node.
-	waiting       []request
-	fetches       [maxFetchCount]fetch
-	startedCount  uint64
-	lastStartTime time.Duration
+	waiting []request
+	fetches [maxFetchCount]fetch
+	// The fetches in (answeredNumber, startedCount] are in flight.
+	startedCount, answeredNumber uint64
+	lastStartTime                time.Duration
 }
 
 var _ actor.Actor = (*Relay)(nil)
@@ -81,7 +83,7 @@ func (r *Relay) Receive(from kv.NodeID, message wire.Message) {
 func (r *Relay) Tick() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.interval = r.env.GetFlushIntervals().GetRound() / roundDivisor
+	r.interval = r.env.GetFlushIntervals().GetRound()
 }
 
 // Flush implements actor.Actor.
@@ -133,7 +135,8 @@ func (r *Relay) maybeStartFetch(output []actor.Envelope) []actor.Envelope {
 		return output
 	}
 	now, _ := r.readClocks()
-	if len(r.getFetch(r.startedCount).requests) > 0 && now-r.lastStartTime < r.interval {
+	inFlightCount, elapsed := r.startedCount-r.answeredNumber, now-r.lastStartTime
+	if inFlightCount > 0 && elapsed < r.interval || inFlightCount >= maxOverlapCount && elapsed < timing.EpochRetransmitInterval {
 		return output
 	}
 	r.startedCount, r.lastStartTime = r.startedCount+1, now
@@ -180,6 +183,6 @@ func (r *Relay) addResponse(output []actor.Envelope, response *wire.EpochRespons
 			output = append(output, actor.Envelope{To: waiter.from, Message: relayed})
 		}
 	}
-	answered.requests = answered.requests[:0]
+	answered.requests, r.answeredNumber = answered.requests[:0], max(r.answeredNumber, number)
 	return output
 }

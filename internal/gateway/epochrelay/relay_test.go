@@ -87,13 +87,32 @@ func TestRelayMergesLaterRequestsIntoItsNextFetch(t *testing.T) {
 	h.requireEpochs(h.completeFetch(second, 200, testTimeline), map[kv.NodeID]uint64{6: 200, 7: 201})
 }
 
-func TestLostFetchHoldsBackRelayOnlyBriefly(t *testing.T) {
+func TestUnansweredFetchesSlowTheRelayDown(t *testing.T) {
 	h := newHarness(t)
-	h.relay.Receive(5, &wire.EpochRelayRequest{Sequence: 50})
-	h.takeFetch()
-	h.env.Clock += time.Millisecond
+	for range maxOverlapCount {
+		h.relay.Receive(5, &wire.EpochRelayRequest{Sequence: 50})
+		h.takeFetch()
+		h.env.Clock += 2 * time.Millisecond
+	}
 	h.relay.Receive(5, &wire.EpochRelayRequest{Sequence: 51})
+	if count := len(actortest.Take[*wire.EpochRequest](h.env)); count != 0 {
+		t.Fatalf("with %d fetches in flight, the relay sent %d more requests", maxOverlapCount, count)
+	}
+	h.env.Clock += timing.EpochRetransmitInterval
+	h.relay.Receive(5, &wire.EpochRelayRequest{Sequence: 52})
 	h.requireEpochs(h.completeFetch(h.takeFetch(), 100, testTimeline), map[kv.NodeID]uint64{5: 100})
+}
+
+func TestSlowRelayedFetchIsNotRepeatedDirectly(t *testing.T) {
+	const roundTrip = 50 * time.Millisecond
+	selector := NewSelector(7, 0)
+	selector.SetSite(newSite(103))
+	for range 2 * averagedResponseCount {
+		selector.RecordResponse(4, roundTrip)
+	}
+	if timeout := selector.GetRetransmitTimeout(); timeout <= roundTrip || timeout > 2*roundTrip {
+		t.Fatalf("with fetches of %v, the timeout is %v, expected up to twice that", roundTrip, timeout)
+	}
 }
 
 func TestRelayOnOtherTimelinePassesOnNoUsedEpoch(t *testing.T) {
@@ -127,7 +146,7 @@ func TestSmallOrOlderSiteUsesNoRelay(t *testing.T) {
 }
 
 func TestSelectorAvoidsDeadDrainingAndSilentRelays(t *testing.T) {
-	selector := NewSelector(7, 0)
+	selector := NewSelector(12, 0)
 	selector.SetSite(newSite(103))
 	requireRelay := func(now time.Duration, expected kv.NodeID) {
 		t.Helper()
@@ -135,11 +154,11 @@ func TestSelectorAvoidsDeadDrainingAndSilentRelays(t *testing.T) {
 			t.Fatalf("the relay at %v is node %d, expected %d", now, relay, expected)
 		}
 	}
-	requireRelay(0, 4)
-	selector.RecordResponse(4)
-	requireRelay(time.Second, 4)
-	requireRelay(time.Second+timing.EpochRelayTimeout, 5)
-	selector.SetLiveness(&wire.Liveness{Dead: []uint32{5}, DrainingPeers: []uint32{6}})
-	requireRelay(time.Second+timing.EpochRelayTimeout, 7)
-	requireRelay(time.Second+timing.EpochRelayTimeout+timing.EpochRelayRetryDelay, 4)
+	requireRelay(0, 9)
+	selector.RecordResponse(9, time.Millisecond)
+	requireRelay(time.Second, 9)
+	requireRelay(time.Second+timing.EpochRelayTimeout, 10)
+	selector.SetLiveness(&wire.Liveness{Dead: []uint32{10}, DrainingPeers: []uint32{11}})
+	requireRelay(time.Second+timing.EpochRelayTimeout, 12)
+	requireRelay(time.Second+timing.EpochRelayTimeout+timing.EpochRelayRetryDelay, 9)
 }

@@ -13,9 +13,11 @@ import (
 )
 
 // MinRelayedNodeCount is the smallest site that uses relays. In a smaller one, their round trip costs more than the control nodes' queues.
-const MinRelayedNodeCount = 25
+const MinRelayedNodeCount = 48
 
-// Selector chooses the relay of one gateway: the first node of its group that works, or else its own node.
+const averagedResponseCount = 16
+
+// Selector chooses the relay of one gateway: the first node from the middle of its group on that works, or else its own node.
 // The gateways of a group thus agree without a message, and a disagreement costs only a further relay.
 type Selector struct {
 	self         kv.NodeID
@@ -26,6 +28,8 @@ type Selector struct {
 	// unansweredSince is when the first request since the last response was sent to awaited, which is zero without one.
 	awaited         kv.NodeID
 	unansweredSince time.Duration
+	// roundTrip is a moving average of the relayed fetches.
+	roundTrip time.Duration
 }
 
 type candidate struct {
@@ -48,7 +52,10 @@ func (s *Selector) SetSite(site *wire.SiteState) {
 	nodes = slices.DeleteFunc(nodes, func(node kv.NodeID) bool { return slices.Contains(site.Control.GetNodes(), uint32(node)) })
 	if index := slices.Index(nodes, s.self); index >= 0 {
 		groupSize := int(math.Ceil(math.Sqrt(float64(len(nodes)))))
-		for _, node := range nodes[index-index%groupSize : index+1] {
+		group := nodes[index-index%groupSize : min(index-index%groupSize+groupSize, len(nodes))]
+		// The first and last nodes are the control nodes' neighbors, which get their leaderships when those drain.
+		group = slices.Concat(group[len(group)/2:], group[:len(group)/2])
+		for _, node := range group[:slices.Index(group, s.self)+1] {
 			s.candidates = append(s.candidates, candidate{node: node})
 		}
 	}
@@ -77,9 +84,19 @@ func (s *Selector) SelectRelay(now time.Duration) kv.NodeID {
 	return 0
 }
 
-// RecordResponse takes any response that relay has passed on, also one to a finished fetch.
-func (s *Selector) RecordResponse(relay kv.NodeID) {
+// RecordResponse takes any response that relay has passed on, also one to a finished fetch, and the age of its request.
+func (s *Selector) RecordResponse(relay kv.NodeID, roundTrip time.Duration) {
 	if relay == s.awaited {
 		s.awaited = 0
 	}
+	s.roundTrip += (min(roundTrip, timing.EpochRelayTimeout) - s.roundTrip) / averagedResponseCount
+}
+
+// GetRetransmitTimeout returns when an unanswered fetch is repeated directly. If that happened
+// to every fetch of a slow site, all of its gateways would add to the load of the control nodes.
+func (s *Selector) GetRetransmitTimeout() time.Duration {
+	if !s.UsesRelays() {
+		return timing.EpochRetransmitInterval
+	}
+	return max(timing.EpochRetransmitInterval, 2*s.roundTrip)
 }

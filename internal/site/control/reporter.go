@@ -55,7 +55,7 @@ func (a *Agent) forwardReports() {
 	}
 	interval := timing.UrgentReportInterval
 	if isSteadyPrimary(a.state) {
-		interval = timing.WatermarkReportInterval
+		interval = max(timing.WatermarkReportInterval, a.getMinSteadyInterval())
 	}
 	if len(r.unsent) == 0 || r.recipient == 0 || now-r.lastSend < interval {
 		return

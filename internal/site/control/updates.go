@@ -11,6 +11,8 @@ import (
 const (
 	// updateCostPerNode stretches the interval between updates in a large site.
 	updateCostPerNode = 400 * time.Microsecond
+	// steadyCostPerNode keeps the leader of a working primary below 800 updates and 800 reports a second. No request waits for those, but all wait for its epochs.
+	steadyCostPerNode = 1250 * time.Microsecond
 	// statusCostPerShard is the time budgeted for sending one shard's status to one node.
 	statusCostPerShard = 10 * time.Microsecond
 )
@@ -125,12 +127,16 @@ func (l *leader) announceState() {
 	l.crossSiteHeartbeats, l.updates.nextStatus = crossSiteHeartbeatSchedule{}, 0
 }
 
+func (n *nodeView) getMinSteadyInterval() time.Duration {
+	return min(time.Duration(len(n.localNodes))*steadyCostPerNode, timing.MaxUpdateInterval)
+}
+
 func (l *leader) maybeSendUpdates() {
 	interval := timing.MaxUpdateInterval
 	if l.updates.hasUnsentChanges {
 		interval = max(timing.UrgentReportInterval, time.Duration(len(l.localNodes))*updateCostPerNode)
 		if isSteadyPrimary(l.state) {
-			interval = max(interval, timing.PrimaryUpdateInterval)
+			interval = max(interval, timing.PrimaryUpdateInterval, l.getMinSteadyInterval())
 		}
 	}
 	if l.env.Now()-l.updates.lastSend >= interval {
