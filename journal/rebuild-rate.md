@@ -84,3 +84,8 @@ CPU per MB of rows, from one run with 1 GB of `freight` rows on four shared core
 A single `backup` now copies three shards per core, from 8 to 24, and no longer grows one buffer per file. After each run above, 4.8 GB of rows went to a
 directory in memory in 3.6, 3.7 and 3.9 s, against 9.2, 8.6 and 8.3 s before. The two changes were not timed apart. A continuous backup keeps eight, because its base must leave room for its log.
 Letting the nodes write the object store was not built: it needs credentials on every node, and a new protocol.
+
+## Many small shards
+
+`node add` with 1,024 nearly empty shards finished 577 of 768 moves in 100 s, because a node received 8 copies at a time, and each took over a second of protocol steps.
+The window is now as many copies as have 256 MiB, up to an eighth of the shards, so a site of 64 is unchanged. One run on six cores of a machine with a load average of 180 took 21 s.

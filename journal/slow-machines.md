@@ -35,7 +35,8 @@ because its own threads shared its one core, and it compared itself with drained
 ## Shedding stopped on slow nodes
 
 Shedding required the request rate from which batches are paced, about 6,500 a second. A node with 30 ms per batch serves fewer, so it kept its leaderships, and 9% of all commits failed.
-It now needs 500 a second, and the permission lasts until the overload has ended.
+It now needs 500 a second, and the permission lasts until the overload has ended. With that delay on one of six local nodes at 10,000 commits/s, 36b4e663 kept all 11 leaderships,
+and the new build had 8 after 2 s and none after 4. The p99 of those verified runs was 251 and 155 ms.
 
 ## Separate machines
 
