@@ -70,10 +70,8 @@ findElement("sign-in").addEventListener("submit", (event) => {
   sessionStorage.setItem("token", findElement("token").value.trim());
   findElement("token").value = "";
 });
-findElement("sign-out").addEventListener("click", () => {
-  sessionStorage.removeItem("token");
-  location.reload();
-});
+// The next poll shows the form.
+findElement("sign-out").addEventListener("click", () => sessionStorage.removeItem("token"));
 findElement("sites").addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.shard === undefined) return;
   const shard = Number(dataset.shard);
