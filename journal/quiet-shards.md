@@ -29,7 +29,7 @@ One close record per node, in place of one per quiet shard, was considered again
 | A worker ticks only its leaders, and scans backlogs only on a standby | Each progress update scanned all replicas. |
 | The interval scale applies to maintenance while nothing waits for it | It was 9% of a saturated primary with 1,024 shards. |
 | An epoch fetch visits only the leaders with direct reads, and a batch of events only the expired proposal timers | They were 4% and 1.4% with 1,024 shards. |
-| A commit decision waits for the shard's next entry at every interval scale | It was an entry of its own for 35% of the transactions. A request that has to wait for one suspends that for 100 decisions. |
+| A commit decision waits for the shard's next entry at every interval scale | It was an entry of its own for 35% of the transactions. A shard suspends that if over 1 in 40 delay a request. At first a single wait suspended it for 100 decisions, and the benchmark's audits then kept it off for 85% of the time. |
 | An entry without votes waits up to 2 ms for another sync, on all replicas | The close records of a node and its peers were one sync each. |
 | A site without a commit for 10 s is quiescent | See below. |
 

@@ -17,10 +17,6 @@ const (
 	maxPipelineDepth   = 8
 )
 
-// A decision that a request has had to wait for stops the deferral of this many others, so a workload that
-// reads its cross-shard writes at once pays a further round of replication for only 1% of them.
-const undeferredCountPerWait = 100
-
 // deferral tracks the records of a leader's entry for which no request waits.
 type deferral struct {
 	// unawaitedBytes is the size of the close records and of such decisions. An entry that has only those shares a later log sync.
@@ -28,8 +24,7 @@ type deferral struct {
 	// The first heldBytes of the entry are decisions that do not hold the cut back either. They are not proposed alone before deadline.
 	heldBytes int
 	deadline  time.Duration
-	// undeferredCount is the number of decisions until the next one may be deferred.
-	undeferredCount int
+	throttle  deferralThrottle
 }
 
 // appendDecision lets the decision of t share the entry of the next vote or close record. No client waits for it.
@@ -37,8 +32,7 @@ func (l *primaryLeader) appendDecision(t *transaction, commitTimestamp kv.Timest
 	d, start := &l.deferral, l.entry.Len()
 	l.appendRecords().AddDecision(t.id, commitTimestamp)
 	// The retry of an abort needs its locks.
-	isAwaited := d.undeferredCount > 0 || commitTimestamp == 0 || t.request == nil || t.request.LockOwner != 0
-	if d.undeferredCount = max(d.undeferredCount-1, 0); isAwaited {
+	if !d.throttle.admitDecision() || commitTimestamp == 0 || t.request == nil || t.request.LockOwner != 0 {
 		return
 	}
 	if d.unawaitedBytes += l.entry.Len() - start; start == 0 {
@@ -78,7 +72,7 @@ func (l *leader) isAwaitedEntryDue() bool {
 
 // getVoteDeadline returns when votes stop waiting for the entries in flight.
 func (l *leader) getVoteDeadline() time.Duration {
-	return l.proposalTime + l.env.GetFlushIntervals().GetProposal()
+	return l.proposalTime + l.getProposalInterval()
 }
 
 // proposeEntry requires that Raft accepts proposals. It returns false if the replica has been removed from its group.
@@ -93,10 +87,10 @@ func (l *leader) proposeEntry(isAwaited bool) bool {
 // finishProposal follows a successful proposeEntry.
 func (l *primaryLeader) finishProposal() {
 	d := &l.deferral
-	if d.heldBytes > 0 && l.waiters.count > 0 {
-		d.undeferredCount = undeferredCountPerWait
+	if d.heldBytes > 0 && l.waiters.awaitsDecision {
+		d.throttle.recordWait()
 	}
-	d.unawaitedBytes, d.heldBytes = 0, 0
+	d.unawaitedBytes, d.heldBytes, l.waiters.awaitsDecision = 0, 0, false
 	for _, t := range l.unproposed {
 		l.env.RecordStage(stagetime.Proposal, t.stageStart)
 		t.stageStart = l.proposalTime

@@ -66,10 +66,12 @@ func TestDecisionThatHoldsTheCutBackIsNotDeferred(t *testing.T) {
 	c.requireVote(c.requestVote(c.prepareAndCommit("key", timing.IdleCloseInterval)), committed, noFailure)
 }
 
-func TestWaitForDeferredDecisionSuspendsDeferral(t *testing.T) {
+func TestWaitsForDeferredDecisionsSuspendDeferral(t *testing.T) {
 	c := newCluster(t, 1)
-	c.prepareAndCommit("key", 0)
-	c.commit(newAdd("key", kv.Operand{Amount: 1, Maximum: 2}))
+	for range 10 {
+		c.prepareAndCommit("key", 0)
+		c.commit(newAdd("key", kv.Operand{Amount: 1, Maximum: 2}))
+	}
 	c.requireVote(c.requestVote(c.prepareAndCommit("other", 0)), committed, noFailure)
 }
 

@@ -20,6 +20,8 @@ type waiterQueue struct {
 	ready          waitList
 	// count includes the elements of all waitLists.
 	count int
+	// awaitsDecision is set by a wait for a transaction whose decision is not applied, and cleared by the next proposal.
+	awaitsDecision bool
 }
 
 // wait adds resume to list.
@@ -56,6 +58,7 @@ func (q *waiterQueue) hasCapacityBeside(waiterCount int) bool {
 // waitForRelease calls resume after holder has published its writes or released its locks.
 func (q *waiterQueue) waitForRelease(holder *transaction, resume func()) {
 	start := q.env.Now()
+	q.awaitsDecision = q.awaitsDecision || holder.phase == phaseDeciding
 	q.wait(&holder.waiters, func() {
 		q.env.RecordStage(stagetime.LockWait, start)
 		resume()

@@ -295,19 +295,19 @@ func (v View) PlanSoleVoters() (next *wire.SiteState) {
 			report, move.hasLeader = v.Reports.GetShardReport(index)
 			move.voters = report.GetVoters()
 		}
-		step := &wire.Placement{Nodes: current.Nodes}
+		var previousVoters []uint32
 		switch {
 		case !move.hasLeader:
 			continue
 		case v.hasUnlistedSoleVoter(move):
-			step.PreviousVoters = move.voters
+			previousVoters = move.voters
 		case len(current.PreviousVoters) == 0 || !move.isSettled() || v.Restore.IsRestoredShard(current):
 			continue
 		}
 		if next == nil {
 			next = v.State.CloneSuccessor()
 		}
-		if isControl {
+		if step := (&wire.Placement{Nodes: current.Nodes, PreviousVoters: previousVoters}); isControl {
 			next.Control = step
 		} else {
 			next.Shards[index] = step
