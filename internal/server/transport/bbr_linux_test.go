@@ -29,7 +29,7 @@ func dialWithBBR(t *testing.T) *session {
 		t.Fatal(err)
 	}
 	waitUntil(t, "BBR has a bandwidth estimate", func() bool { return hasBandwidthEstimate(t, socket) })
-	return &session{socket: wrapSocket(socket)}
+	return &session{socket: socket}
 }
 
 func hasBandwidthEstimate(t *testing.T, socket net.Conn) bool {

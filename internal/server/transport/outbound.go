@@ -18,7 +18,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/sys/rawsocket"
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
@@ -37,7 +36,7 @@ type outbound struct {
 	index     uint8
 	stats     *Stats
 	start     sync.Once
-	// queueFilled is notified when the queue stops being empty, unless a pass or the sender of the frame flushes it.
+	// queueFilled is notified when the queue stops being empty, unless the passes flush it.
 	queueFilled chan struct{}
 	// urgentFrame ends the wait for the flush interval.
 	urgentFrame chan struct{}
@@ -45,8 +44,6 @@ type outbound struct {
 	peerSeen chan struct{}
 	// shared is the peer's latest socket, if this node may send on it instead of dialing.
 	shared atomic.Pointer[session]
-	// sender is set while this node sends on a socket within the site.
-	sender atomic.Pointer[frameSender]
 	// isDialed is set while this node sends on a socket that it has dialed.
 	isDialed atomic.Bool
 	// isConnected is set while this node sends on any socket.
@@ -63,7 +60,7 @@ type outbound struct {
 
 // session is a socket after its handshake.
 type session struct {
-	socket *rawsocket.Conn
+	socket net.Conn
 	stream io.ReadWriter
 	// ended is done when the socket's reader has returned. Its cause is the reader's error.
 	ended context.Context
@@ -105,7 +102,7 @@ func newOutbound(t *Transport, p *peer, lane wire.Lane, index uint8) *outbound {
 
 // enqueue fills in the header of frame and copies it to the queue. A queue below
 // its limit takes a frame of any valid size.
-func (c *outbound) enqueue(frame []byte, isUrgent bool) {
+func (c *outbound) enqueue(frame []byte) {
 	if c.transport.isDroppingTo(c.peer.node) {
 		return
 	}
@@ -126,15 +123,9 @@ func (c *outbound) enqueue(frame []byte, isUrgent bool) {
 		c.stats.DroppedBytes.Add(uint64(len(frame)))
 	}
 	c.mutex.Unlock()
-	if queuedBytes == 0 || isUrgent {
-		c.startWrite(isUrgent)
+	if queuedBytes == 0 && !c.isFlushedByPasses() {
+		c.wake()
 	}
-}
-
-func (c *outbound) getQueuedBytes() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.queue.byteCount
 }
 
 // wake makes the goroutine dial, unless it is connected, and send what is queued.
@@ -265,7 +256,7 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 	})
 	if c.peer.profile == &crossSiteProfile {
 		// The peer uses a socket from its first frame on, and this node may have nothing to send.
-		c.enqueue(startFrame(nil), false)
+		c.enqueue(startFrame(nil))
 	}
 	return true, c.sendFrames(&session{socket: socket, stream: stream, ended: ended, binaryVersion: binaryVersion})
 }

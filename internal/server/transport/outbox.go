@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
 // maxRetainedBufferBytes is the size above which a buffer is released after use.
@@ -66,7 +67,7 @@ func (o *Outbox) addToFrame(frame *openFrame, message wire.Message) {
 	}
 	frame.buffer, frame.isUrgent = wire.AppendMessage(frame.buffer, message), frame.isUrgent || wire.IsUrgent(message)
 	if len(frame.buffer) >= frame.connection.peer.profile.targetFrameBytes {
-		frame.connection.enqueue(frame.buffer, frame.isUrgent)
+		frame.connection.enqueue(frame.buffer)
 		frame.buffer = frame.buffer[:frameHeaderBytes]
 	}
 }
@@ -75,7 +76,13 @@ func (o *Outbox) addToFrame(frame *openFrame, message wire.Message) {
 func (o *Outbox) Flush() {
 	for _, frame := range o.open {
 		if len(frame.buffer) > frameHeaderBytes {
-			frame.connection.enqueue(frame.buffer, frame.isUrgent)
+			frame.connection.enqueue(frame.buffer)
+		}
+		if frame.isUrgent {
+			wakeup.Notify(frame.connection.urgentFrame)
+			if frame.connection.isFlushedByPasses() {
+				frame.connection.wake()
+			}
 		}
 		if cap(frame.buffer) <= maxRetainedBufferBytes {
 			o.spareBuffers = append(o.spareBuffers, frame.buffer[:0])

@@ -86,21 +86,3 @@ func TestPolledSocketEndsWithItsPeer(t *testing.T) {
 	sender.Close()
 	waitUntil(t, "the receiver drops the socket", func() bool { return len(receiver.ListReaders())+len(receiver.ListWriters()) == 0 })
 }
-
-func TestDirectWritesToAFullSocketNeitherBlockNorLoseFrames(t *testing.T) {
-	for _, useTLS := range []bool{false, true} {
-		t.Run(fmt.Sprint("tls=", useTLS), func(t *testing.T) {
-			sender, receiver := startPair(t, useTLS, false)
-			sender.sendMessages(2, &wire.Raft{})
-			receiveValue(t, receiver.received[wire.DataLane])
-			// The receiver takes nothing meanwhile. The frames exceed the sockets' buffers, and not the queue's limit.
-			const messageCount = 1500
-			for index := range uint64(messageCount) {
-				sender.sendMessages(2, &wire.Raft{Index: index, Context: make([]byte, 30_000)})
-			}
-			for index := range uint64(messageCount) {
-				require.Equal(t, index, receiveValue(t, receiver.received[wire.DataLane]).message.(*wire.Raft).Index)
-			}
-		})
-	}
-}

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
-// frameSender writes a connection's queue to one socket, on the connection's goroutine, in a pass, or directly.
+// frameSender writes a connection's queue to one socket, on the connection's goroutine or in a pass.
 type frameSender struct {
 	connection *outbound
 
@@ -19,47 +19,8 @@ type frameSender struct {
 	current *session
 	// spare is the buffer of the last write.
 	spare []byte
-	// hasUnsentBytes means that the socket has not taken all of a direct write.
-	hasUnsentBytes bool
 	// err is the reason why the socket is no longer used.
 	err error
-}
-
-// maxDirectWriteBytes bounds the time that a loop spends in one write.
-const maxDirectWriteBytes = 64 << 10
-
-// startWrite follows the queueing of a frame. Within the site, the caller writes it itself unless it should or would
-// have to wait, which saves waking the connection's goroutine. isUrgent overrides the flush interval and the passes.
-func (c *outbound) startWrite(isUrgent bool) {
-	if c.isFlushedByPasses() && !isUrgent {
-		return
-	}
-	if s := c.sender.Load(); s != nil && (isUrgent || c.getWriteInterval() == 0) && s.writeDirectly() {
-		return
-	}
-	if c.wake(); isUrgent {
-		wakeup.Notify(c.urgentFrame)
-	}
-}
-
-func (c *outbound) getWriteInterval() time.Duration {
-	if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
-		return getIntervals().Write
-	}
-	return 0
-}
-
-// writeDirectly never blocks. It returns false if the connection's goroutine has to continue.
-func (s *frameSender) writeDirectly() bool {
-	if !s.mutex.TryLock() {
-		return false
-	}
-	defer s.mutex.Unlock()
-	if s.hasUnsentBytes || s.connection.getQueuedBytes() > maxDirectWriteBytes {
-		return false
-	}
-	s.hasUnsentBytes = !s.current.socket.WriteWithoutWaiting(s.writeQueue)
-	return s.err == nil && !s.hasUnsentBytes
 }
 
 // isFlushedByPasses reports whether a frame in the queue needs no wake-up. Its caller has queued the frame already.
@@ -72,10 +33,6 @@ func (c *outbound) sendFrames(current *session) (err error) {
 	s := &frameSender{connection: c, current: current}
 	if c.lane == wire.DataLane {
 		defer c.transport.polling.addTask(&c.transport.polling.writers, s)()
-	}
-	if c.peer.profile == &sameSiteProfile {
-		c.sender.Store(s)
-		defer c.sender.Store(nil)
 	}
 	c.isConnected.Store(true)
 	defer c.isConnected.Store(false)
@@ -95,7 +52,9 @@ func (c *outbound) sendFrames(current *session) (err error) {
 		case <-current.ended.Done():
 			return context.Cause(current.ended)
 		}
-		spacer.Wait(c.getWriteInterval(), c.urgentFrame)
+		if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
+			spacer.Wait(getIntervals().Write, c.urgentFrame)
+		}
 	}
 }
 
@@ -129,11 +88,6 @@ func (s *frameSender) setPolled(isPolled bool) {
 
 // writeQueue writes a whole chunk with one call, so writes grow with the load.
 func (s *frameSender) writeQueue() {
-	if s.hasUnsentBytes && s.err == nil {
-		s.hasUnsentBytes = false
-		_, s.err = s.current.socket.Write(nil)
-		s.connection.transport.maybeReportDataStall(s.connection.peer.node, s.connection.lane, s.err)
-	}
 	if s.err != nil {
 		return
 	}

@@ -35,7 +35,7 @@ func TestEitherEndClosesAConnectionWhoseCertificateBecomesInvalid(t *testing.T) 
 				nodes[index] = startNode(t, settings)
 			}
 			nodes[0].SetPeer(2, nodes[1].address, false)
-			nodes[0].findPeer(2).connections[wire.ControlLane][0].enqueue(encodeFrame(&wire.EpochRequest{}), false)
+			nodes[0].findPeer(2).connections[wire.ControlLane][0].enqueue(encodeFrame(&wire.EpochRequest{}))
 			receiveValue(t, nodes[1].received[wire.ControlLane])
 			authenticators[retiringIndex].isRetired.Store(true)
 			receiveValue(t, nodes[1].lost)

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync"
 	"syscall"
 )
 
@@ -23,21 +22,14 @@ func (wouldBlockError) Error() string   { return "the socket has no data" }
 func (wouldBlockError) Timeout() bool   { return true }
 func (wouldBlockError) Temporary() bool { return true }
 
-// Conn is a TCP connection. Calls of Read and AllowReads must not overlap.
+// Conn is a TCP connection. Calls of Read and AllowReads must not overlap, nor may calls of Write.
 type Conn struct {
 	*net.TCPConn
-	raw   syscall.RawConn
-	input transfer
+	raw           syscall.RawConn
+	input, output transfer
 	// isPolled means that Read does not wait, and makes at most remainingReadCount system calls.
 	isPolled           bool
 	remainingReadCount int
-
-	// writeMutex guards the remaining fields. crypto/tls also writes alerts from the reading goroutine.
-	writeMutex sync.Mutex
-	output     transfer
-	// defersWrites makes Write append to unsent what the socket does not take at once.
-	defersWrites bool
-	unsent       []byte
 }
 
 // transfer holds the arguments and results of a system call, so that its callbacks are allocated only once.
@@ -138,4 +130,13 @@ func (c *Conn) SetLowWater(byteCount int) error {
 		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, byteCount)
 	})
 	return errors.Join(err, optionErr)
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(data []byte) (total int, err error) {
+	for count := 0; total < len(data) && err == nil; total += count {
+		c.output.data = data[total:]
+		count, err = c.finishTransfer("write", &c.output, c.raw.Write(c.output.attempt))
+	}
+	return total, err
 }
