@@ -48,7 +48,11 @@ A first attempt had four variants, whose cycle of 2 s aliased with the audit of 
 | Own goroutines at 1 ms, against passes at 1.5 ms | 103.1 ± 1.4, 87.1 ± 1.6 | | Yes |
 | The whole flush interval at 1, 1.5 and 2 ms, on disk | 96.5 ± 1.6, 90.1 ± 1.5, 84.0 ± 1.1 | | 2 ms from 44,000 requests/s per node |
 | A standby in passes of 4 ms, while it receives over 2 MB/s | | 19.0 ± 0.2, 19.4 ± 0.7 | No. It switched 20% less, but polled its 48 sockets mostly in vain. |
-| 2 ms of timer slack for `sysmon` | 92.9 ± 1.0, 90.3 ± 0.9 | 20.7, 20.4 | No. It needs `CAP_SYS_NICE`, and a guess at which thread that is. |
+| 2 ms of timer slack for `sysmon` | 92.9 ± 1.0, 90.3 ± 0.9 | 20.7, 20.4 | No. It needs `CAP_SYS_NICE` and a guess at which thread that is, and the threads that `sysmon` starts would inherit the slack. |
+| At 1,500 commits/s, small frames written by the goroutine that sends them (the commit "Write small frames on the goroutine that sends them") | 2,289 ± 36, 2,293 ± 29; in another run 2,283 ± 49, 2,244 ± 30 | | No. A commit took 0.55 ms in its gateway in place of 0.58. |
+
+At 1,500 commits/s nothing is batched, and half of the CPU is in the kernel. I expected hand-offs between
+goroutines to be the rest, but a second goroutine usually runs on the thread that has woken it. Even with two processors, a commit cost 1,834 µs in place of 2,201.
 
 ### What the longer interval costs
 
