@@ -161,7 +161,7 @@ func (rd *read) reportFetchTimestamp() {
 func (l *primaryLeader) waitForDirectReads(t *transaction) bool {
 	// Its own barrier would not do, because the commit may write other keys than it has read.
 	isOwnFetchPending := t.request.LeaderToken != 0 && t.request.PendingFetch > l.getLatestFetch().number
-	if !l.direct.barriers.blockWrites(t.claim.Mutations) && !isOwnFetchPending {
+	if !l.direct.barriers.blockWrites(l.keys) && !isOwnFetchPending {
 		return false
 	}
 	l.startLockWait(t, nil)

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 )
 
 // On a busy node, a commit often arrives before the epoch of its own direct read, and could only be validated
@@ -48,7 +49,8 @@ func (l *primaryLeader) receiveOrDelayPrepare(from kv.NodeID, request *wire.Prep
 		l.receivePrepare(from, request)
 		return
 	}
-	l.direct.barriers.blockWrites(request.Mutations)
+	l.keys.Fill(&locks.Claim{Mutations: request.Mutations})
+	l.direct.barriers.blockWrites(l.keys)
 	queue := &l.epochs.earlyPrepares
 	queue.prepares = append(queue.prepares, earlyPrepare{from, request, request.PendingFetch, l.env.Now()})
 }

@@ -51,7 +51,7 @@ func (t *transaction) findPendingWrite(key []byte) (kv.Mutation, bool) {
 // refused. The lock of a pending write is no conflict for a Put or Delete, nor
 // for a read that has observed it.
 func (l *primaryLeader) waitForLocks(t *transaction) bool {
-	holder, key, found := l.locks.FindConflict(&t.claim)
+	holder, key, found := l.locks.FindConflictOfKeys(l.keys)
 	if found && holder.commitTimestamp != 0 && len(t.claim.ReadRanges) == 0 && len(t.claim.ReadKeys) <= maxPipelinedKeyCount {
 		if key, isStale := l.validator.findOverwrittenRead(t); isStale {
 			l.voteNo(t, wire.Failure_FAILURE_CONFLICT, key)

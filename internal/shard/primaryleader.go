@@ -46,9 +46,11 @@ type primaryLeader struct {
 	unproposed []*transaction
 	deferral   deferral
 	locks      *locks.Table[*transaction]
-	validator  validator
-	intents    intentTable
-	advisory   *lockService
+	// keys has those of the request that is being voted on or delayed. The worker's leaders share it.
+	keys      *locks.KeyTable
+	validator validator
+	intents   intentTable
+	advisory  *lockService
 	// lastOwnerCommit is the highest commit timestamp of a transaction with advisory locks.
 	lastOwnerCommit kv.Timestamp
 	// lockWaits and grantWaits, the waits for an advisory lock that may be deadlocks, are in deadline order.
@@ -77,6 +79,7 @@ func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *
 		timeline:     local.state.Mode().Timeline,
 		maxTimestamp: max(local.state.Closed(), local.state.LastCommit(), local.state.GetUnloggedCheckpoint()),
 		locks:        shared.lockPool.NewTable(),
+		keys:         &shared.voteKeys,
 		waiters:      waiterQueue{env: local.env, scheduleResume: local.flushTask.schedule},
 	}
 	l.advisory = newLockService(local.env, shared.lockBudget, &l.waiters, l.answerLock)

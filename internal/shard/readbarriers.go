@@ -3,9 +3,7 @@ package shard
 import (
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 )
 
 // maxUnindexedBarrierCount is above the usual number of barriers, which a linear search finds faster than a map.
@@ -46,8 +44,7 @@ func (barriers *readBarriers) find(hash uint64) *readBarrier {
 	return nil
 }
 
-func (barriers *readBarriers) findOrInsert(key []byte) *readBarrier {
-	hash := xxhash.Sum64(key)
+func (barriers *readBarriers) findOrInsert(hash uint64) *readBarrier {
 	if barrier := barriers.find(hash); barrier != nil {
 		return barrier
 	}
@@ -57,29 +54,29 @@ func (barriers *readBarriers) findOrInsert(key []byte) *readBarrier {
 
 // tryPlace returns false if a write waits for the barrier on key.
 func (barriers *readBarriers) tryPlace(key []byte, fetch uint64) bool {
-	barrier := barriers.findOrInsert(key)
+	barrier := barriers.findOrInsert(locks.HashKey(key))
 	if !barrier.hasWriter {
 		barrier.fetch = max(barrier.fetch, fetch)
 	}
 	return !barrier.hasWriter
 }
 
-// blockWrites reports whether a key of mutations has a barrier, and if so keeps reads from placing later ones on any.
-func (barriers *readBarriers) blockWrites(mutations kv.Mutations) (isBlocked bool) {
+// blockWrites reports whether a written key has a barrier, and if so keeps reads from placing later ones on any.
+func (barriers *readBarriers) blockWrites(keys *locks.KeyTable) (isBlocked bool) {
 	if len(barriers.list) == 0 {
 		return false
 	}
 	var lastFetch uint64
-	for mutation := range mutations.All() {
-		if barrier := barriers.find(xxhash.Sum64(mutation.Key)); barrier != nil {
+	for hash := range keys.ListWrittenHashes {
+		if barrier := barriers.find(hash); barrier != nil {
 			lastFetch = max(lastFetch, barrier.fetch)
 		}
 	}
 	if lastFetch == 0 {
 		return false
 	}
-	for mutation := range mutations.All() {
-		barrier := barriers.findOrInsert(mutation.Key)
+	for hash := range keys.ListWrittenHashes {
+		barrier := barriers.findOrInsert(hash)
 		barrier.fetch, barrier.hasWriter = lastFetch, true
 	}
 	return true

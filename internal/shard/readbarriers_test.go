@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 )
 
 func TestBarriersLastUntilTheirFetchWithAndWithoutIndex(t *testing.T) {
@@ -14,7 +15,9 @@ func TestBarriersLastUntilTheirFetchWithAndWithoutIndex(t *testing.T) {
 	for _, keyCount := range []int{2, maxUnindexedBarrierCount, maxUnindexedBarrierCount + 2, 5000} {
 		var barriers readBarriers
 		isBlocked := func(number int) bool {
-			return barriers.blockWrites(kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Delete, Key: getKey(number)}))
+			var keys locks.KeyTable
+			keys.Fill(&locks.Claim{Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Delete, Key: getKey(number)})})
+			return barriers.blockWrites(&keys)
 		}
 		for number := range keyCount {
 			require.True(t, barriers.tryPlace(getKey(number), uint64(1+number%2)))

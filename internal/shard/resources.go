@@ -41,6 +41,7 @@ type resources struct {
 
 	lockBudget       *locks.Budget
 	lockPool         locks.Pool[*transaction]
+	voteKeys         locks.KeyTable
 	freeTransactions intrusive.FreeList[transaction]
 }
 

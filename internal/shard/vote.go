@@ -138,6 +138,7 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 		l.voteNo(t, failure, key)
 		return
 	}
+	l.keys.Fill(&t.claim)
 	if l.waitForIntents(t) || l.joinAddBatch(t) || l.waitForLocks(t) {
 		return
 	}
@@ -205,7 +206,7 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 	vote = l.dateVote(vote)
 	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
 	l.intents.remove(t)
-	t.grant = l.locks.Acquire(t)
+	t.grant = l.locks.AcquireKeys(t, l.keys)
 	t.stageStart, l.unproposed, l.hasUnproposedVotes = l.env.Now(), append(l.unproposed, t), true
 	l.closing.unusedCount = 0
 	l.expediteGrant(t)

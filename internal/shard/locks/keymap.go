@@ -2,13 +2,9 @@ package locks
 
 import (
 	"bytes"
-	"hash/maphash"
 
 	"github.com/jinhai-freight/plimsoll/internal/sys/intrusive"
 )
-
-// keySeed is random so that clients cannot choose colliding keys. No result depends on it.
-var keySeed = maphash.MakeSeed()
 
 const minBucketCount = 64
 
@@ -31,7 +27,7 @@ func (m *keyMap[H]) getBucket(hash uint64) **keyLock[H] {
 
 // find returns the lock of key, or nil.
 func (m *keyMap[H]) find(key []byte) *keyLock[H] {
-	return m.findHashed(maphash.Bytes(keySeed, key), key)
+	return m.findHashed(HashKey(key), key)
 }
 
 func (m *keyMap[H]) findHashed(hash uint64, key []byte) *keyLock[H] {
@@ -43,8 +39,7 @@ func (m *keyMap[H]) findHashed(hash uint64, key []byte) *keyLock[H] {
 }
 
 // findOrInsert returns the lock of key. A new one retains key, which must not change.
-func (m *keyMap[H]) findOrInsert(key []byte) *keyLock[H] {
-	hash := maphash.Bytes(keySeed, key)
+func (m *keyMap[H]) findOrInsert(hash uint64, key []byte) *keyLock[H] {
 	lock := m.findHashed(hash, key)
 	if lock == nil {
 		if m.count++; 4*m.count > len(m.buckets) {

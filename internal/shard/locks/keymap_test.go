@@ -10,7 +10,8 @@ func TestKeyMapGrowsAndShrinks(t *testing.T) {
 	const keyCount = 20_000
 	keys, expected := newKeyMap(new(Pool[*keyWriter])), make([]*keyLock[*keyWriter], keyCount)
 	for index := range expected {
-		expected[index] = keys.findOrInsert([]byte(strconv.Itoa(index)))
+		key := []byte(strconv.Itoa(index))
+		expected[index] = keys.findOrInsert(HashKey(key), key)
 	}
 	for removedCount, removed := range rand.New(rand.NewPCG(1, 2)).Perm(keyCount) {
 		keys.remove(expected[removed])

@@ -1,8 +1,6 @@
 package locks
 
 import (
-	"hash/maphash"
-
 	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
@@ -11,7 +9,7 @@ type SearchPrefetcher[H Holder] struct{ buckets []**keyLock[H] }
 
 // Add announces a search for key in table.
 func (p *SearchPrefetcher[H]) Add(table *Table[H], key []byte) {
-	bucket := table.keys.getBucket(maphash.Bytes(keySeed, key))
+	bucket := table.keys.getBucket(HashKey(key))
 	prefetch.Value(bucket)
 	p.buckets = append(p.buckets, bucket)
 }

@@ -37,13 +37,6 @@ const (
 	additive
 )
 
-func getMode(mutation kv.Mutation) mode {
-	if mutation.Kind == kv.Add {
-		return additive
-	}
-	return exclusive
-}
-
 // keyLock is the state of one locked key.
 type keyLock[H Holder] struct {
 	// hash, next and key belong to the keyMap.
@@ -52,7 +45,7 @@ type keyLock[H Holder] struct {
 	key  []byte
 
 	holds      holdList[H]
-	modeCounts [3]int
+	modeCounts [3]int32
 	adds       pendingAdds
 }
 
@@ -66,26 +59,29 @@ type Table[H Holder] struct {
 	unindexed  intrusive.List[*Grant[H]]
 	ranges     intervalTree[H]
 	freeGrants *intrusive.FreeList[Grant[H]]
+	// scratch serves the callers that have no KeyTable.
+	scratch *KeyTable
 	// lastVote is that of the latest Acquire.
 	lastVote kv.Timestamp
 }
 
 // Pool recycles the memory of the tables of one goroutine. The zero value is empty.
 type Pool[H Holder] struct {
-	grants intrusive.FreeList[Grant[H]]
-	locks  intrusive.FreeList[keyLock[H]]
+	grants  intrusive.FreeList[Grant[H]]
+	locks   intrusive.FreeList[keyLock[H]]
+	scratch KeyTable
 }
 
 // NewTable returns an empty table that uses pool.
 func (pool *Pool[H]) NewTable() *Table[H] {
-	return &Table[H]{keys: newKeyMap(pool), freeGrants: &pool.grants}
+	return &Table[H]{keys: newKeyMap(pool), freeGrants: &pool.grants, scratch: &pool.scratch}
 }
 
 // NewTable returns an empty table with a pool of its own.
 func NewTable[H Holder]() *Table[H] { return new(Pool[H]).NewTable() }
 
 // inlineHoldCount is the number of keys for which a Grant needs no second allocation.
-const inlineHoldCount = 4
+const inlineHoldCount = 3
 
 // Grant is the locks of one holder, from Acquire until Release.
 type Grant[H Holder] struct {
@@ -99,26 +95,30 @@ type Grant[H Holder] struct {
 
 // Acquire takes the locks of holder's claim, which must not conflict.
 func (t *Table[H]) Acquire(holder H) *Grant[H] {
-	claim, grant := holder.GetClaim(), t.freeGrants.Take()
-	grant.keyHolds = grant.inlineHolds[:0]
-	for _, key := range claim.ReadKeys {
-		grant.keyHolds = append(grant.keyHolds, holdNode[H]{Value: hold[H]{holder: holder, lock: t.keys.findOrInsert(key), mode: shared}})
+	t.scratch.Fill(holder.GetClaim())
+	return t.AcquireKeys(holder, t.scratch)
+}
+
+// AcquireKeys is Acquire for a caller that has filled keys from holder's claim. Its mutations may have been replaced since.
+func (t *Table[H]) AcquireKeys(holder H, keys *KeyTable) *Grant[H] {
+	if claim := holder.GetClaim(); !keys.hasMutations(claim.Mutations) {
+		keys.Fill(claim)
 	}
-	for mutation := range claim.Mutations.All() {
-		h := hold[H]{holder: holder, lock: t.keys.findOrInsert(mutation.Key), mode: getMode(mutation)}
-		if h.mode == additive {
-			h.operand = mutation.Operand()
-		}
-		grant.keyHolds = append(grant.keyHolds, holdNode[H]{Value: h})
+	grant := t.freeGrants.Take()
+	if count := len(keys.keys); count <= inlineHoldCount {
+		grant.keyHolds = grant.inlineHolds[:count]
+	} else {
+		grant.keyHolds = make([]holdNode[H], count)
 	}
-	// The holds are linked only now, because append moves them.
-	for index := range grant.keyHolds {
-		node := &grant.keyHolds[index]
-		node.Value.lock.updateSummary(&node.Value, +1)
-		node.Value.lock.holds.PushBack(node)
+	for index := range keys.keys {
+		claimed, node := &keys.keys[index], &grant.keyHolds[index]
+		lock := t.keys.findOrInsert(claimed.hash, claimed.key)
+		node.Value = hold[H]{holder: holder, lock: lock, operand: claimed.operand, mode: claimed.mode}
+		lock.updateSummary(&node.Value, +1)
+		lock.holds.PushBack(node)
 	}
-	for _, keys := range claim.ReadRanges {
-		grant.ranges = append(grant.ranges, t.ranges.insert(span{Range: keys}, 0, holder))
+	for _, keyRange := range keys.ranges {
+		grant.ranges = append(grant.ranges, t.ranges.insert(span{Range: keyRange}, 0, holder))
 	}
 	if holder.GetVote() < t.lastVote {
 		t.indexWrites(kv.MaxTimestamp)
@@ -130,7 +130,7 @@ func (t *Table[H]) Acquire(holder H) *Grant[H] {
 
 // updateSummary counts h if sign is +1, and uncounts it if sign is -1.
 func (l *keyLock[H]) updateSummary(h *hold[H], sign int) {
-	l.modeCounts[h.mode] += sign
+	l.modeCounts[h.mode] += int32(sign)
 	if h.mode == additive {
 		l.adds.update(h.operand, sign)
 	}
@@ -163,34 +163,36 @@ func (t *Table[H]) Release(grant *Grant[H]) {
 // FindConflict returns a holder whose locks conflict with claim, and the key if
 // the conflict is on one.
 func (t *Table[H]) FindConflict(claim *Claim) (holder H, key []byte, found bool) {
-	for _, key := range claim.ReadKeys {
-		if holder, found = t.findKeyConflict(key, shared); found {
-			return holder, key, true
-		}
-	}
-	if len(claim.ReadRanges) > 0 {
-		if holder, found = t.FindRangeWriter(claim.ReadRanges, kv.MaxTimestamp); found {
-			return holder, nil, true
-		}
-	}
-	for mutation := range claim.Mutations.All() {
-		if holder, found = t.findKeyConflict(mutation.Key, getMode(mutation)); found {
-			return holder, mutation.Key, true
-		}
-		if holder, found = t.ranges.find(newKeySpan(mutation.Key), math.MaxUint64, 0); found {
-			return holder, mutation.Key, true
-		}
-	}
-	return holder, nil, false
+	t.scratch.Fill(claim)
+	return t.FindConflictOfKeys(t.scratch)
 }
 
-func (t *Table[H]) findKeyConflict(key []byte, requested mode) (holder H, found bool) {
-	lock := t.keys.find(key)
-	if lock == nil || requested != exclusive && lock.modeCounts[requested] == lock.holds.Len() {
+// FindConflictOfKeys is FindConflict for a caller that has filled keys from the claim.
+func (t *Table[H]) FindConflictOfKeys(keys *KeyTable) (holder H, key []byte, found bool) {
+	for index := range keys.keys {
+		claimed := &keys.keys[index]
+		if lock := t.keys.findHashed(claimed.hash, claimed.key); lock != nil {
+			holder, found = lock.findConflict(claimed.mode)
+		}
+		if !found && claimed.mode != shared && t.ranges.root != nil {
+			holder, found = t.ranges.find(newKeySpan(claimed.key), math.MaxUint64, 0)
+		}
+		if found {
+			return holder, claimed.key, true
+		}
+	}
+	if len(keys.ranges) > 0 {
+		holder, found = t.FindRangeWriter(keys.ranges, kv.MaxTimestamp)
+	}
+	return holder, nil, found
+}
+
+func (l *keyLock[H]) findConflict(requested mode) (holder H, found bool) {
+	if requested != exclusive && int(l.modeCounts[requested]) == l.holds.Len() {
 		return holder, false
 	}
 	// The newest holder is likely to finish last.
-	for node := range lock.holds.Backward {
+	for node := range l.holds.Backward {
 		if h := &node.Value; requested == exclusive || h.mode != requested {
 			return h.holder, true
 		}
