@@ -22,7 +22,7 @@ and its [glossary](../docs/reference/glossary.md) has today's terms. Older entri
 | Throughput and latency | [One machine](performance.md), [round trips](latency.md), [event loops and transport](event-loop-and-transport.md), [flush policy](flush-policy.md), [the request path](request-path.md), [thread preemption](thread-preemption.md), [background work](background-priority.md), [CPU per commit](cpu-per-commit.md), [prefetching](request-prefetching.md), [the memory of requests](request-memory.md), [idle sites](idle-sites.md), [costs per shard](per-shard-costs.md) |
 | Storage | [Layout](storage-layout.md), [partitioned tiers](partitioned-tiers.md), [write-ahead log](write-ahead-log.md), [disk priority](disk-priority.md), [slow seconds](slow-seconds.md), [slow phases of the disk](slow-disk-phases.md), [the log as the value store](value-log.md), [row cache](row-cache.md), [cold lookups](cold-lookups.md), [short scans](short-scans.md), [pinned snapshots](pinned-snapshots.md), [codec faults](codec-faults.md), [cost per commit](storage-cost.md) |
 | Throughput and latency | [One machine](performance.md), [round trips](latency.md), [event loops and transport](event-loop-and-transport.md), [flush policy](flush-policy.md), [the request path](request-path.md), [thread preemption](thread-preemption.md), [background work](background-priority.md), [CPU per commit](cpu-per-commit.md), [prefetching](request-prefetching.md), [idle sites](idle-sites.md), [costs per shard](per-shard-costs.md), [replication outside the Raft library](replication-core.md), [the fixed cost of a shard](quiet-shards.md) |
-| Throughput and latency | [Where the time goes](where-the-time-goes.md), [one machine](performance.md), [round trips](latency.md), [event loops and transport](event-loop-and-transport.md), [flush policy](flush-policy.md), [passes](node-pass.md), [the request path](request-path.md), [thread preemption](thread-preemption.md), [background work](background-priority.md), [CPU per commit](cpu-per-commit.md), [prefetching](request-prefetching.md), [idle sites](idle-sites.md), [costs per shard](per-shard-costs.md) |
+| Throughput and latency | [Where the time goes](where-the-time-goes.md), [one machine](performance.md), [round trips](latency.md), [event loops and transport](event-loop-and-transport.md), [flush policy](flush-policy.md), [passes](node-pass.md), [a vote's keys](vote-keys.md), [the request path](request-path.md), [thread preemption](thread-preemption.md), [background work](background-priority.md), [CPU per commit](cpu-per-commit.md), [prefetching](request-prefetching.md), [idle sites](idle-sites.md), [costs per shard](per-shard-costs.md) |
 | Scale | [Scale-out](scale-out.md), [separate machines](separate-machines.md), [data larger than memory](larger-than-memory.md), [the large run](large-run.md), [the rate of a rebuild](rebuild-rate.md), [unexplained events](unexplained-stalls.md) |
 | Operations | [Versions and settings](versions-and-settings.md), [the minimum version](minimum-version.md), [findings](findings.md), [credentials](credentials.md), [removing data and the audit log](removing-data.md) |
 | Feed and backup | [Change feed](change-feed.md), [backup](backup.md), [resumable backups](resumable-backups.md), [starting from a backup](starting-from-a-backup.md), [encrypted backups](encrypted-backups.md), [importing tables](importing-tables.md), [point-in-time recovery and undo](point-in-time-recovery.md), [jobs](jobs.md) |
