@@ -397,8 +397,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "T6 reads extend the barrier of a delayed commit", test: "TestLaterDirectReadWaitsBehindAnEarlyCommit",
-		original:    `l.direct.barriers.blockWrites(request.Mutations)`,
-		replacement: ``,
+		original:    `l.keys.Fill(&locks.Claim{Mutations: request.Mutations})`,
+		replacement: `l.keys.Fill(&locks.Claim{})`,
 	},
 	{
 		name: "T6 a commit is delayed without a limit", test: "TestEarlyCommitIsRefusedIfItsEpochNeverArrives",
