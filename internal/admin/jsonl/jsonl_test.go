@@ -9,8 +9,10 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 
 	"pgregory.net/rapid"
 
@@ -153,4 +155,28 @@ func TestOtherJSONLayoutsAreRefusedWithTheirCause(t *testing.T) {
 			t.Errorf("%q gives error %v, expected %q", input, err, expected)
 		}
 	}
+}
+
+func TestRowsAreConsumedWhileInputBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const line = `{"key":"a","value":1}` + "\n"
+		const chunkRowCount = chunkBytes/lineOverheadBytes + 1
+		input, pipe := io.Pipe()
+		var rowCount atomic.Int64
+		result := make(chan error)
+		go func() {
+			result <- Read(input, func(kv.Mutation) error {
+				rowCount.Add(1)
+				return nil
+			})
+		}()
+		_, writeErr := io.WriteString(pipe, strings.Repeat(line, chunkRowCount))
+		synctest.Wait()
+		if rowCount.Load() == 0 {
+			t.Errorf("0 of %d rows were consumed while the pipe was open, expected one chunk", chunkRowCount)
+		}
+		if err := errors.Join(writeErr, pipe.Close(), <-result); err != nil || rowCount.Load() != chunkRowCount {
+			t.Errorf("got %d rows and error %v, expected %d rows", rowCount.Load(), err, chunkRowCount)
+		}
+	})
 }

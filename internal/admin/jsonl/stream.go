@@ -3,10 +3,15 @@ package jsonl
 import (
 	"bufio"
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
@@ -87,24 +92,34 @@ func (r *RecordReader) Err() error {
 
 // ReadAll passes the remaining records to consume in order, and stops at the first error. It parses
 // them in parallel, with one result of newParser per goroutine, because one core is slower than a deployment.
+// consume runs on another goroutine, so that an input that blocks withholds only its incomplete chunk.
 func (r *RecordReader) ReadAll(newParser func() Parser, consume func(kv.Mutation) error) error {
-	var pending []*chunk
-	pendingBytes := 0
-	for hasMore := true; hasMore || len(pending) > 0; {
-		if hasMore && pendingBytes < min(2*chunkBytes*runtime.GOMAXPROCS(0), maxParsedBytes) {
-			next := &chunk{text: make([]byte, 0, chunkBytes), isParsed: make(chan struct{})}
-			hasMore = r.fillChunk(next)
-			pending, pendingBytes = append(pending, next), pendingBytes+next.measureBytes()
-			go next.parse(newParser())
-			continue
+	limitBytes := min(2*chunkBytes*runtime.GOMAXPROCS(0), maxParsedBytes)
+	pending, pendingBytes := make(chan *chunk, limitBytes/chunkBytes), semaphore.NewWeighted(int64(limitBytes))
+	measureWeight := func(c *chunk) int64 { return int64(min(c.measureBytes(), limitBytes)) }
+	consumer, ctx := errgroup.WithContext(context.Background())
+	consumer.Go(func() error {
+		for next := range pending {
+			if err := next.consume(consume); err != nil {
+				return err
+			}
+			pendingBytes.Release(measureWeight(next))
 		}
-		if err := pending[0].consume(consume); err != nil {
-			return err
+		return nil
+	})
+	for hasMore := true; hasMore; {
+		next := &chunk{text: make([]byte, 0, chunkBytes), isParsed: make(chan struct{})}
+		if hasMore = r.fillChunk(next); pendingBytes.Acquire(ctx, measureWeight(next)) != nil {
+			break
 		}
-		pendingBytes -= pending[0].measureBytes()
-		pending[0], pending = nil, pending[1:]
+		go next.parse(newParser())
+		select {
+		case pending <- next:
+		case <-ctx.Done():
+		}
 	}
-	return r.Err()
+	close(pending)
+	return cmp.Or(consumer.Wait(), r.Err())
 }
 
 // fillChunk returns false at the end of the input.
