@@ -64,6 +64,16 @@ The Go client's library took 4.9 times as long as the unchanged code that genera
 
 The generator's whole CPU did not fall measurably at that rate, where sockets and wake-ups take most of it.
 
+The conformance suite's `BenchmarkUpdate` compares whole releases, so it includes the other changes of the commit path. These are two alternating runs of each, with both sites and the client on four busy cores.
+
+| Updates per second | 36b4e663 | Now |
+|---|---|---|
+| Go, with today's client in both | 5,350 and 6,350 | 10,150 and 7,770 |
+| Java | 2,550 and 2,230 | 2,710 and 3,060 |
+| Python | 376 and 405 | 272 and 403 |
+
+**Python has not gained.** Its own process takes 2.3 to 2.5 ms of CPU per update, and no function of the client stands out beside grpcio's unary call. It needs a `Batch` stream.
+
 ## Not built
 
 | Option | Estimate, from the profiles | Reason |
