@@ -108,7 +108,10 @@ func (a *app) backUpOnce(ctx context.Context, db *client.Client, store objectsto
 		return err
 	}
 	if !result.IsComplete {
-		return a.printLine(counts, "backed up %s of part %s; the backup is complete once the other parts have finished", formatCounts(counts), options.Part)
+		if result.HasRestarted {
+			a.reportProgress("The backup has started over, because its snapshot was lost. Repeat each missing part that is not running, even if it had succeeded.")
+		}
+		return a.printLine(counts, "backed up %s of part %s; the backup is complete once the parts %d have finished", formatCounts(counts), options.Part, result.MissingParts)
 	}
 	if err = a.printBackupResult(backedUpVerb, backup.Result{Summary: result.Summary}); err == nil && result.MissingBatchCount > 0 {
 		return fmt.Errorf("the backup has all rows, but may lack the reconciliation entries of %d batches of lost commits, whose merge has stalled; "+

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -120,6 +121,13 @@ func (c *importCommand) readRows(progress *bulk.Progress, consume func(kv.Mutati
 		c.meter.addRow(row, progress)
 		return consume(row)
 	}
+	var headerCount atomic.Int64
+	c.options.OnSkippedHeader = func() { headerCount.Add(1) }
+	defer func() {
+		if count := headerCount.Load(); count > 0 {
+			c.app.reportProgress("records skipped because they repeat the header: %d; to import such a row, omit the header and pass --columns", count)
+		}
+	}()
 	readInput := func(index int) error {
 		if index == 0 {
 			return rowinput.Read(c.first, &c.options, checkAndConsume)

@@ -46,6 +46,8 @@ type attempt struct {
 
 	// number counts the earlier attempts.
 	number int
+	// missingParts has the numbers of the parts that had not finished when this process's part did.
+	missingParts []int
 }
 
 func (a *attempt) getNamePrefix() string {
@@ -185,17 +187,17 @@ func deleteFiles(ctx context.Context, store objectstore.Store, isObsolete func(n
 	return runConcurrently(ctx, len(names), concurrentFileCount, func(ctx context.Context, index int) error { return store.Delete(ctx, names[index]) })
 }
 
-// finishPart records that part has stored its files, and reports whether all parts have.
-func (a *attempt) finishPart(ctx context.Context, store objectstore.Store, part Part) (isLast bool, _ error) {
+// finishPart records that part has stored its files, and sets missingParts.
+func (a *attempt) finishPart(ctx context.Context, store objectstore.Store, part Part) error {
 	formatName := func(number int) string { return fmt.Sprintf("%spart-%d-of-%d", a.getNamePrefix(), number, part.Count) }
 	if err := store.Create(ctx, formatName(part.Number), []byte("stored\n")); err != nil {
-		return false, err
+		return err
 	}
 	sizes, err := listSizes(ctx, store)
-	for number := range part.Count {
-		if _, isStored := sizes[formatName(number+1)]; !isStored {
-			return false, err
+	for number := 1; number <= part.Count; number++ {
+		if _, isStored := sizes[formatName(number)]; !isStored {
+			a.missingParts = append(a.missingParts, number)
 		}
 	}
-	return true, nil
+	return err
 }

@@ -37,6 +37,10 @@ type CreateResult struct {
 	Summary
 	IsComplete        bool
 	MissingBatchCount uint64
+	// MissingParts has the numbers of the parts that an incomplete backup needs.
+	MissingParts []int
+	// HasRestarted means that the snapshot of an earlier attempt was lost, and with it the work of all parts.
+	HasRestarted bool
 }
 
 // Create writes a backup of one snapshot to store, which must be empty or hold an unfinished backup of the same deployment.
@@ -56,7 +60,7 @@ func Create(ctx context.Context, db *client.Client, store objectstore.Store, opt
 			snapshot, err = stored, nil
 		}
 	}
-	result := CreateResult{IsComplete: snapshot != nil, MissingBatchCount: current.MissingBatchCount}
+	result := CreateResult{IsComplete: snapshot != nil, MissingBatchCount: current.MissingBatchCount, MissingParts: current.missingParts, HasRestarted: current.number > 0}
 	if snapshot == nil && !errors.Is(err, client.ErrSnapshotExpired) {
 		source.Detach()
 	}
@@ -97,7 +101,7 @@ func (a *attempt) write(ctx context.Context, store objectstore.Store, source Sou
 		if _, err := snapshot.copyShards(ctx, source, part, progress); err != nil {
 			return nil, err
 		}
-		if isLast, err := a.finishPart(ctx, store, part); !isLast {
+		if err := a.finishPart(ctx, store, part); err != nil || len(a.missingParts) > 0 {
 			return nil, err
 		}
 		// The rest only reads the headers of the files, and checks that no shard has further rows.

@@ -111,7 +111,7 @@ func TestSingleBackupIsSharedAndResumed(t *testing.T) {
 		require.NoError(t, errors.Join(err, source.Close()))
 		result, err := create(store, Part{2, 2})
 		require.NoError(t, err)
-		require.False(t, result.IsComplete)
+		require.Equal(t, CreateResult{MissingParts: []int{1}, HasRestarted: true}, result)
 		_, err = create(store, Part{1, 2})
 		require.NoError(t, err)
 		requireGeneration(t, store, "new")

@@ -56,6 +56,8 @@ type Options struct {
 	JSONColumns []string
 	// DeletesRows deletes the key of each record.
 	DeletesRows bool
+	// OnSkippedHeader may be nil. It is called from any goroutine for each record that repeats the names of the columns.
+	OnSkippedHeader func()
 }
 
 // Validate returns an error that names the flags of `import`.

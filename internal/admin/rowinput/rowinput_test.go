@@ -108,6 +108,22 @@ func TestFormatsOfPostgreSQLAreEquivalent(t *testing.T) {
 	require.Equal(t, "AJxz\a", string(text))
 }
 
+func TestRecordWithColumnNamesIsImportedOrReported(t *testing.T) {
+	const input = "name,label\nid,ID\nname,label\n"
+	skippedCount, options := 0, newOptions(t, CSV, "$name")
+	options.OnSkippedHeader = func() { skippedCount++ }
+	rows, err := readRows(strings.NewReader(input), options)
+	require.NoError(t, err)
+	require.Equal(t, []string{`id={"name":"id","label":"ID"}`}, rows)
+	require.Equal(t, 1, skippedCount)
+
+	skippedCount, options.Columns = 0, []string{"name", "label"}
+	rows, err = readRows(strings.NewReader(input), options)
+	require.NoError(t, err)
+	require.Equal(t, []string{`id={"name":"id","label":"ID"}`, `name={"name":"name","label":"label"}`}, rows)
+	require.Equal(t, 1, skippedCount)
+}
+
 func TestPlainObjectsAndDeletions(t *testing.T) {
 	const object = `{"line no": 7, "nested":{"id":"x"},"id":"\u0041"}`
 	options := newOptions(t, JSONLines, "$$/{$id}/${line no}")
@@ -136,6 +152,7 @@ func TestInvalidInputNamesItsLineAndCause(t *testing.T) {
 		{CSV, "id,a,a\n", `line 1: two columns have the name "a"`},
 		{CSV, "id,\n1,x\n", "its column has no name"},
 		{CSV, "\n1,x\n2,y\n", "line 2: expected a header"},
+		{CSV, "name,Name\nid,ID\nz,Z\n", `line 2: it names the key's columns, but follows the row "name,Name"`},
 		{CSV, "id\ta\n1\t\\N\n", "--format copy"},
 		{CSV, "PK\x03\x04", "workbook"},
 		{JSONLines, "{\"id\":1}\n{\"a\":1}", "line 2: id is missing"},

@@ -108,6 +108,7 @@ func (o *Options) parseHeader(record []byte) (*table, error) {
 // readHeader skips the lines before the first that names the columns of the key, such as a title. It returns nil for an empty input.
 func (o *Options) readHeader(records *jsonl.RecordReader) (*table, error) {
 	var missing error
+	var previous []byte
 	for range maxTitleLineCount {
 		record, hasRecord := records.Next()
 		if !hasRecord {
@@ -116,13 +117,27 @@ func (o *Options) readHeader(records *jsonl.RecordReader) (*table, error) {
 		if found, err := o.parseHeader(record); err != nil {
 			return nil, records.NewError(err)
 		} else if found != nil {
+			if found.isRow(previous) {
+				return nil, records.NewError(fmt.Errorf("it names the key's columns, but follows the row %.200q: if there is no header, pass --columns; otherwise remove the lines above it", previous))
+			}
 			return found, nil
 		}
+		previous = append(previous[:0], record...)
 		if missing == nil && len(bytes.TrimSpace(record)) > 0 {
 			missing = records.NewError(fmt.Errorf("expected a header with the columns %q, found %.200q; if there is none, pass --columns", o.Key.names, record))
 		}
 	}
 	return nil, cmp.Or(records.Err(), missing)
+}
+
+// isRow tells a row from a title, which has another field count or is padded with empty fields.
+func (t *table) isRow(record []byte) bool {
+	fields, err := splitFields(nil, record, t.Format, t.delimiter)
+	if err != nil || len(fields) != len(t.columns) {
+		return false
+	}
+	filledCount := len(slices.DeleteFunc(fields, func(text field) bool { return len(text) == 0 }))
+	return filledCount > max(len(t.columns)/2, 1)
 }
 
 // readTable requires the comma, or in CopyText the tab, if there is no header to show the delimiter.
@@ -145,7 +160,12 @@ func (o *Options) readTable(records *jsonl.RecordReader, consume func(kv.Mutatio
 	if o.Format == CSV {
 		records.SetSplitter(func(line []byte, isFirst bool) bool { return endsOutsideQuotes(line, isFirst, t.delimiter) })
 	}
-	return records.ReadAll(func() jsonl.Parser { return (&tableParser{table: t}).parseRecord }, consume)
+	isAtStart := true
+	return records.ReadAll(func() jsonl.Parser {
+		parser := &tableParser{table: t, isAtStart: isAtStart}
+		isAtStart = false
+		return parser.parseRecord
+	}, consume)
 }
 
 // tableParser converts records to JSON objects.
@@ -154,10 +174,15 @@ type tableParser struct {
 	fields, keyFields []field
 	// arena holds the keys and values that have been returned.
 	arena []byte
+	// isAtStart is set before the first record of the input.
+	isAtStart bool
 }
 
 // isSkipped reports an empty row of a spreadsheet, the end marker of COPY, or the header of a concatenated file.
 func (p *tableParser) isSkipped(record []byte) bool {
+	// With Columns, only a file that has a header after all starts with the names. A later such record is a row.
+	mayBeHeader := len(p.Columns) == 0 || p.isAtStart
+	p.isAtStart = false
 	if p.Format == CopyText && (len(record) == 0 || string(record) == `\.`) {
 		return true
 	}
@@ -165,7 +190,12 @@ func (p *tableParser) isSkipped(record []byte) bool {
 		return true
 	}
 	// In a table of one column, a value may equal its name.
-	return len(p.columns) > 1 && slices.EqualFunc(p.fields, p.columns, func(text field, c column) bool { return string(bytes.TrimPrefix(text, []byte("\ufeff"))) == c.name })
+	isHeader := mayBeHeader && len(p.columns) > 1 &&
+		slices.EqualFunc(p.fields, p.columns, func(text field, c column) bool { return string(bytes.TrimPrefix(text, []byte("\ufeff"))) == c.name })
+	if isHeader && p.OnSkippedHeader != nil {
+		p.OnSkippedHeader()
+	}
+	return isHeader
 }
 
 func (p *tableParser) parseRecord(record []byte) (row kv.Mutation, err error) {
