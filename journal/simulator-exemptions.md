@@ -44,3 +44,9 @@ Sweeps now continue up to eight times as far while an event is missing, and the 
 - A contact takes 1 s without a fault, so only 11 of 48 promotions in 300 seeds of `TestSeeds` had to report an end.
 - Demands for the override are not checked after lost history, or between a disk's replacement and the next contact.
 - A restarted standby waits for an isolated node if the primary's other nodes have lost their disks. P3 names that wait only "without the other site".
+
+## A standby that loses its majority in its first half second
+
+Seed 56 of `TestRollingUpgrades` from version 5 failed with "needless override". Two of the standby's three disks had been wiped at 0.26 s, so the override was needed.
+The checker knew no control nodes of that site, because it took them only from a state whose arbiter record named both instances, and a new deployment's record first names only the standby.
+It now takes them from any state whose record names that instance. The condition for the override is unchanged: most of those nodes must have lost their disks.

@@ -13,7 +13,7 @@ const noticeConfirmationTime = 2 * time.Second
 
 // lostVoteEvidence derives from the injected faults when the manual requires the override for replaced or restored disks.
 type lostVoteEvidence struct {
-	// controlNodes has each site's control group as the other site knew it, while the record named both instances.
+	// controlNodes has each site's control group as the other site knew it, while the record named that instance.
 	controlNodes map[string][]uint32
 	// repairedInstance has replaced a standby's lost control majority, and was repaired before the primary recorded it.
 	repairedInstance uint64
@@ -46,7 +46,9 @@ func (s *simulation) observeVoteHolders(state *wire.SiteState) {
 	if state.GetMode().GetRole().IsStandby() && state.Suspension.GetNoticeId() != previous.GetSuspension().GetNoticeId() {
 		evidence.noticeTime = s.now
 	}
-	if remote := state.Remote; remote != nil && remote.InstanceId == findRecordedRemoteInstance(state) {
+	// A new deployment's record names the standby before it names the primary.
+	standbyID := state.GetArbiterRecord().GetStandbyInstanceId()
+	if remote := state.Remote; remote != nil && (remote.InstanceId == findRecordedRemoteInstance(state) || standbyID != 0 && remote.InstanceId == standbyID) {
 		if evidence.controlNodes == nil {
 			evidence.controlNodes = map[string][]uint32{}
 		}
