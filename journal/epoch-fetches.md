@@ -83,6 +83,9 @@ The limit of 48 nodes is a guess between the 36 at which [direct fetches worked]
 
 In that run, the group whose relay was the control nodes' neighbor waited 34 ms, and most others 20 to 30. A relay is now taken from the middle of its group, which was not measured.
 
+Sending a control node's heartbeats to distant nodes at the lower rate would save about 1,100 packets a second on 80 nodes. It was built and dropped: a partial partition between two distant nodes
+was then no longer settled within the 1.4 s that its test allows.
+
 ## What stands in the way
 
 | Cost | Next step |
@@ -91,3 +94,4 @@ In that run, the group whose relay was the control nodes' neighbor waited 34 ms,
 | Heartbeats and probes of a control node, and the leader's updates and reports, still grow with the site, the latter from 80 nodes on. | Send them through the relays too. |
 | At 150,000 commits/s, every node sends about 4,000 data packets a second. Each prepare, vote and decision is a packet of its own among 79 peers. | Merge them per group of nodes, or let decisions wait for the next packet to their node. |
 | The primaries still sent 21 packets per commit at 20,000/s, and 3.6 at 150,000/s. | The same |
+| While a site has no leaders, each replica sends its `JoinRequest` to every node. With 49 nodes and 200 shards, the simulator had over 50,000 events pending, so its guard against amplification now scales with both. | Ask a few nodes at a time. |

@@ -12,6 +12,6 @@ func TestSeedsWithEpochRelays(t *testing.T) {
 }
 
 func TestSeedsInLargeSite(t *testing.T) {
-	options := Options{primaryNodeCount: epochrelay.MinRelayedNodeCount + 1, shardCount: 200}
+	options := Options{primaryNodeCount: epochrelay.MinRelayedNodeCount + 1, shardCount: 200, reportsDiskUsage: true}
 	runSeeds(t, options, (*simulation).injectFaults, 2, relayedEpochCountName, mergedFetchCountName)
 }

@@ -112,6 +112,9 @@ func (m *machine) start() {
 	for id, target := range i.node.ListActors() {
 		i.loops[id].actor = target
 	}
+	if s.options.reportsDiskUsage {
+		i.node.Agent.SetDiskUsage(&wire.DiskUsage{SpareBytes: defaultSpareBytes})
+	}
 	i.startTicks()
 	s.watchRestoredSingleSite(i)
 }

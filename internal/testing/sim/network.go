@@ -95,7 +95,9 @@ func (s *simulation) sendMessage(from *machine, toID kv.NodeID, message wire.Mes
 
 // transmitMessage carries message over one link.
 func (s *simulation) transmitMessage(from, to *machine, message wire.Message) {
-	if len(s.events) > maxEventCount {
+	// Every replica without a leader asks all nodes of its site, which in a large one exceeds maxEventCount without any amplification.
+	const searchRoundCount = 4
+	if len(s.events) > max(maxEventCount, searchRoundCount*safeReplicaCount*s.scenario.deployment.ShardCount*len(s.machines)) {
 		s.fail("message amplification", "%d events are pending while node %d sends a %T", len(s.events), from.settings.ID, message)
 	}
 	frame := wire.AppendMessage(nil, message)

@@ -40,6 +40,8 @@ type Options struct {
 	minIntervalScale int
 	// minRelayedNodeCount makes small sites fetch their epochs through relays.
 	minRelayedNodeCount int
+	// reportsDiskUsage makes every node announce nearly empty tables, so that many shards move at a time.
+	reportsDiskUsage bool
 	// primaryNodeCount, unless zero, replaces the drawn one.
 	primaryNodeCount int
 	// rereplicationDelay is that of every node. Zero turns automatic moves off.
