@@ -46,6 +46,32 @@ Raft commits an entry that both followers have synced, but the leader applied it
 The restart checks compare durable logs and are unaffected, with one exception: tables ahead of the log are the evidence of a directory that was copied while its node ran. So a checkpoint stays below what the leader's own log has resolved (S2).
 Membership changes and the control group still wait, and so does a leader whose write is 1 s old, which bounds its memory until it has drained.
 
+## Result
+
+3 + 3 nodes ran on four cores of a machine with a load average above 100, where a cache miss is several times as slow as on a quiet one. The later builds also have other changes to the commit path.
+
+| | 36b4e663 | After |
+|---|---|---|
+| Idle, 64 shards: cores of the primary and the standby | 0.37, 0.28 | 0.22, 0.20 |
+| Their MB/s to disk | 1.03, 1.09 | 0.31, 0.46 |
+| Idle, 1,024 shards: cores | 1.52, 0.80 | 0.65, 0.42 |
+| Their MB/s to disk | 4.0, 4.6 | 1.6, 2.0 |
+| 1,500 commits/s in virtual time (`commitcost`): write calls per commit, the client's 7 included | 37.0 | 29.7 |
+| Saturation with 64 shards, two alternating runs | 28,100; 29,100 | 31,500; 30,700 |
+| With 1,024 | 5,200; 4,900 | 7,500; 12,300 |
+| `drill stalled-disk` at 2,000 commits/s: longest stall and p99 in ms | 572, 291 | 163, 87 |
+| `drill slow-disk` | 236, 268 | 136, 58 |
+| `drill kill-node` | 153, 98 | 105, 76 |
+
+Before quiescence, the idle primary with 1,024 shards used 1.08 cores, and the deferrable syncs had lowered the writes of that with 64 to 0.64 MB/s.
+
+**The targets of a third at light load and when idle, and of 80% with 1,024 shards, are missed.**
+
+- At 1,500 commits/s on real nodes, the CPU and the disk bytes did not fall measurably (measured while the deferral of decisions was mostly suspended). Each vote still needs three syncs and four packets, and only a delay would merge them. Of a primary's CPU, the sockets' goroutines take 21%, Go's monitor and scheduler 19%, the log 13% and the clients' connections 10%.
+- Nine primary nodes with 128 shards at 1,000 commits/s saturated the four cores. Their median fell from 43 and 52 ms to 33 and 30, but their batches shrank, and both sites sent 53 and 56 packets per commit against 48 and 43. Separate machines were not measured.
+- An idle node with 64 shards still ticks every loop 100 times a second, and exchanges about 200 heartbeats, probes and leases.
+- With 1,024 shards on four cores, the periodic work of both sites is still over a third of the CPU. Only closing outside the log, or a longer lag, would remove it.
+
 ## Not built
 
 | Option | Verdict |

@@ -27,3 +27,16 @@ The events are lost, repeated and reordered messages, delayed writes and applies
 
 There are two intended differences. A shard's leader does not build the empty appends that announce a commit index, which were dropped before.
 And the library ignores a completed write from an earlier term, while the `Node` ignores one only if entries have been replaced since, so it may apply sooner.
+
+Eight mutants of the replication rules fail this test or one of two direct ones. The random schedules alone missed those two: a commit index beyond the compared entries, and the write of a replaced entry.
+
+## Result
+
+`internal/testing/commitcost -shards 64 -scale 0.01`, before and after this change alone, side by side on a loaded machine. The figures are per commit, and include the client.
+
+| Commits/s | Allocations | KB allocated | User time in µs |
+|---|---|---|---|
+| 1,500 | 1,032 and 342 | 71 and 41 | 2,314 and 2,081 |
+| 37,500 | 129 and 37 | 19 and 14 | 172 and 147 |
+
+At 100,000 commits/s, Raft without the state machine's work is now about 4% of the CPU.
