@@ -43,3 +43,24 @@ func TestWorkerWithManyLeadersSendsFewerMessagesPerShard(t *testing.T) {
 	require.Less(t, scaledRaftCount, raftCount/3)
 	require.Less(t, scaledAckCount, ackCount/3)
 }
+
+func TestScaledWorkerDelaysMaintenanceOnlyWhileItIsSteady(t *testing.T) {
+	c := newClusterWithShards(t, 1, scaledShardCount)
+	node := c.waitForLeader(c.primary)
+	countRuns := func(disturb func()) (runCount int) {
+		for range timing.MaxIntervalScale * timing.WorkerMaintenanceInterval / timing.TickInterval {
+			// Each run publishes the limit that follows from the workers' replica count.
+			previous := node.stats.DeltaLimitBytes.Load()
+			node.stats.ReplicaCount.Add(1)
+			disturb()
+			if c.advance(timing.TickInterval); node.stats.DeltaLimitBytes.Load() != previous {
+				runCount++
+			}
+		}
+		return runCount
+	}
+	c.advance(timing.WriteActivityTimeout)
+	countRuns(func() {})
+	require.Equal(t, 1, countRuns(func() {}))
+	require.Equal(t, timing.MaxIntervalScale, countRuns(c.publishLiveness))
+}
