@@ -42,9 +42,12 @@ An interval of 400 ms would save about a third more with 1,024 shards (estimated
 
 ## A leader's own sync
 
-Raft commits an entry that both followers have synced, but the leader applied it only after its own sync. It now applies at once. The commit is on a majority either way, and followers could always apply it.
-The restart checks compare durable logs and are unaffected, with one exception: tables ahead of the log are the evidence of a directory that was copied while its node ran. So a checkpoint stays below what the leader's own log has resolved (S2).
-Membership changes and the control group still wait, and so does a leader whose write is 1 s old, which bounds its memory until it has drained.
+Raft commits an entry that both followers have synced, but a leader applies and acknowledges it only after its own sync. 661416a2 dropped that wait for up to 1 s, and kept checkpoints behind the leader's log. **It was reverted.**
+
+At 2,000 commits/s, it lowered the longest stall of `drill stalled-disk` from 572 to 163 ms and its p99 from 291 to 87 ms. For `drill slow-disk` they fell from 236 to 136 and from 268 to 58 ms (one run each).
+
+I had argued that the commit is on a majority either way, and 900 random seeds found no loss. But the wait also means that the leader's disk has every acknowledged commit, and the recovery of reverted disks uses that.
+In `TestOnlyUnappliedCommitSurvivesRolledBackMajority`, all nodes lose power right after an acknowledgment, and both followers return with older disks. The leader's write was still pending, so no disk had the commit, and nothing showed the loss.
 
 ## Result
 
@@ -59,9 +62,7 @@ Membership changes and the control group still wait, and so does a leader whose 
 | 1,500 commits/s in virtual time (`commitcost`): write calls per commit, the client's 7 included | 37.0 | 29.7 |
 | Saturation with 64 shards, two alternating runs | 28,100; 29,100 | 31,500; 30,700 |
 | With 1,024 | 5,200; 4,900 | 7,500; 12,300 |
-| `drill stalled-disk` at 2,000 commits/s: longest stall and p99 in ms | 572, 291 | 163, 87 |
-| `drill slow-disk` | 236, 268 | 136, 58 |
-| `drill kill-node` | 153, 98 | 105, 76 |
+| `drill kill-node` at 2,000 commits/s: longest stall and p99 in ms | 153, 98 | 105, 76 |
 
 Before quiescence, the idle primary with 1,024 shards used 1.08 cores, and the deferrable syncs had lowered the writes of that with 64 to 0.64 MB/s.
 

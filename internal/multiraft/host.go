@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - No response that depends on a log write is sent before that write is durable.
-//   - An entry is applied only when it is durable on a majority. Only a shard's leader applies one that its own log lacks.
+//   - Only locally durable entries are applied, so a leader's disk has every commit that it has acknowledged.
 //   - The loop never waits for the disk once OpenReplica has returned.
 //   - What waits for the log is bounded, and a follower never fills its leader's disk.
 //   - A starting replica neither votes nor answers until it has compared its log

@@ -24,34 +24,16 @@ func TestCommitNeedsDurableMajority(t *testing.T) {
 	g.requireApplied([]kv.NodeID{1, 2}, "a")
 }
 
-func TestFollowerAppliesOnlyItsDurableEntries(t *testing.T) {
-	g := startGroup(t)
-	g.nodes[3].isLogStalled = true
-	g.propose(1, "a")
-	g.requireApplied([]kv.NodeID{1, 2}, "a")
-	g.requireApplied([]kv.NodeID{3})
-}
-
-func TestLeaderWithStalledLogAppliesWhatBothFollowersHaveForALimitedTime(t *testing.T) {
+func TestOnlyLocallyDurableEntriesAreApplied(t *testing.T) {
 	g := startGroup(t)
 	g.nodes[1].isLogStalled = true
 	g.propose(1, "a")
+	g.requireApplied([]kv.NodeID{2, 3}, "a")
+	g.requireApplied([]kv.NodeID{1})
+
+	g.heal()
+	g.advance(settleTime)
 	g.requireApplied(nodeIDs, "a")
-	g.advance(timing.MaxUnsyncedApplyAge)
-	g.propose(1, "b")
-	g.requireApplied([]kv.NodeID{2, 3}, "a", "b")
-	g.requireApplied([]kv.NodeID{1}, "a")
-
-	g.startNode(1, g.nodes[1].log.Crash())
-	g.advance(timing.LeaderSilenceTimeout + 2*settleTime)
-	g.requireApplied(nodeIDs, "a", "b")
-}
-
-func TestLeaderWithStalledLogAppliesNothingThatOnlyOneFollowerHas(t *testing.T) {
-	g := startGroup(t)
-	g.nodes[1].isLogStalled, g.nodes[2].isLogStalled = true, true
-	g.propose(1, "a")
-	g.requireApplied(nodeIDs)
 }
 
 func TestElectionNeedsDurableVote(t *testing.T) {

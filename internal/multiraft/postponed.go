@@ -23,7 +23,7 @@ type postponedApplies struct {
 
 func (r *Replica) hasPostponedEntries() bool { return r.postponed.lastIndex > r.applied.Index }
 
-// applyOrPostpone takes the entries up to lastIndex, which may be applied.
+// applyOrPostpone takes the entries up to lastIndex, which are committed and durable.
 func (r *Replica) applyOrPostpone(lastIndex uint64) {
 	first := r.postponed.lastIndex + 1
 	if lastIndex < first {
@@ -67,7 +67,7 @@ func (r *Replica) ApplySoleVoterEntries() {
 		return
 	}
 	lastIndex := r.applied.Index
-	for lastIndex < r.log.last && !isMembershipChange(r.log.ListEntries(lastIndex + 1)[0]) {
+	for lastIndex < r.log.last && !isMembershipChange(r.raft.GetUnappliedEntry(lastIndex+1)) {
 		lastIndex++
 	}
 	r.applyEntries(lastIndex)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/consensus"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
@@ -21,9 +20,6 @@ func (r *Replica) processReady() {
 	if r.isClosed {
 		return
 	}
-	// The bounds limit the memory of a leader whose disk has stalled.
-	isWriteOverdue := len(r.writes) > 0 && r.env.Now()-r.writes[0].startedAt >= timing.MaxUnsyncedApplyAge
-	r.raft.AllowUnsyncedApplies(r.group != kv.ControlGroup && !isWriteOverdue && !r.shared.isBacklogFull)
 	r.handleOutput(false)
 	if r.log.missedIndex != 0 && !r.log.isLoading && r.log.window.pollOpen(r.env.Now(), r.hasEntriesInFlight(r.log.missedIndex)) {
 		r.shared.loads.addRequest(loadRequest{&r.replicaState, r.resumeFollowersAt})
@@ -79,6 +75,7 @@ func (r *Replica) startWrite(write *consensus.Write, areEntriesLogged bool) {
 	}
 	pending := pendingWrite{Write: *write, changesVote: changesVote}
 	if changesVote {
+		pending.startedAt = r.env.Now()
 		r.election.timer.pendingVoteCount++
 	}
 	if r.election.timer.pendingVoteCount == 0 {
@@ -130,7 +127,7 @@ func (r *Replica) deliverResponses(responses []*wire.Raft) {
 	}
 }
 
-// applyEntries applies the entries up to lastIndex.
+// applyEntries applies the durable entries up to lastIndex.
 func (r *Replica) applyEntries(lastIndex uint64) {
 	for r.applied.Index < lastIndex {
 		entry := r.raft.GetUnappliedEntry(r.applied.Index + 1)

@@ -110,9 +110,6 @@ func (s *replicaState) UnappliedCount() int { return int(s.last.Index - s.applie
 // AppliedIndex returns the index of AppliedPosition.
 func (s *replicaState) AppliedIndex() uint64 { return s.applied.Index }
 
-// DurableIndex returns the index of the newest entry that this replica has synced. A leader may have applied later ones.
-func (s *replicaState) DurableIndex() uint64 { return s.log.last }
-
 // LastIndex returns the index of the newest entry, which may not be durable yet.
 func (s *replicaState) LastIndex() uint64 { return s.last.Index }
 

@@ -15,7 +15,7 @@ type pendingWrite struct {
 	consensus.Write
 	// commitsMembership means that the write has the commit index of a membership change.
 	commitsMembership bool
-	// changesVote means that the write has a new term or vote.
+	// changesVote means that the write has a new term or vote. startedAt is set only then.
 	changesVote bool
 	startedAt   time.Duration
 }
@@ -81,7 +81,6 @@ func (b *logBatch) addWrite(writer *Replica, write pendingWrite) {
 		b.writers = make([]*Replica, 0, count)
 	}
 	b.isUrgent = b.isUrgent || len(write.Entries) != 1 || writer.deferrable != writer.last
-	write.startedAt = writer.env.Now()
 	write.Entries = b.addUpdate(writer.group, writer.loggedState, write.Entries)
 	b.writers, writer.writes = append(b.writers, writer), append(writer.writes, write)
 }

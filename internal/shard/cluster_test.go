@@ -34,8 +34,7 @@ type testNode struct {
 	worker *shard.Worker // nil while the node is down
 	stats  *shard.Stats
 	// isIsolated drops the node's traffic without telling the node itself.
-	isIsolated   bool
-	isLogStalled bool
+	isIsolated bool
 	// report is the last one that the node sent as a leader.
 	report   *wire.ShardReport
 	reportAt time.Duration
@@ -202,10 +201,9 @@ func (c *testCluster) settle() {
 			}
 			n.env.Flush(n.worker)
 			sent := n.env.Sent
-			isBusy = isBusy || len(sent) > 0 || n.log.PendingCount() > 0 && !n.isLogStalled
-			if n.env.Sent = nil; !n.isLogStalled {
-				n.log.Sync()
-			}
+			isBusy = isBusy || len(sent) > 0 || n.log.PendingCount() > 0
+			n.env.Sent = nil
+			n.log.Sync()
 			for _, envelope := range sent {
 				c.route(n, envelope.To, envelope.Message)
 			}

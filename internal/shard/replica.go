@@ -25,7 +25,6 @@ type replica struct {
 	snapshots   snapshotSet
 	pins        pinServer
 	checkpoints checkpointer
-	syncedLimit syncedLimit
 	imports     importer
 	exports     exporter
 
@@ -118,7 +117,7 @@ func (r *replica) restartHistory() {
 	r.exports.refillPin.release()
 	// A snapshot on the new timeline can move to disk only if a mark precedes it.
 	r.state.AddMark(r.raft.AppliedPosition())
-	r.applied.waiters, r.syncedLimit = nil, syncedLimit{}
+	r.applied.waiters = nil
 	// A leader's timestamps and streams belong to one timeline.
 	r.SetLeading(r.leader != nil)
 }
@@ -225,8 +224,7 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 		r.history.record(now, r.state.Applied())
 		r.checkpoints.releaseLog()
 	}
-	syncedLimit := r.syncedLimit.update(r.raft.AppliedIndex(), r.raft.DurableIndex(), r.state.Applied())
-	timestamp, found := r.state.AdvanceCheckpointLimit(min(r.getCheckpointLimit(), syncedLimit), now)
+	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
 	return timestamp, found && r.imports.catchUp == nil && r.checkpoints.isDue()
 }
 

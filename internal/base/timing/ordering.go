@@ -45,7 +45,6 @@ const (
 // The cheaper or more precise reaction to a failure comes first.
 const (
 	_ = nonNegative(LeaderSilenceTimeout - NodeSilenceTimeout)
-	_ = nonNegative(MaxUnsyncedApplyAge - DiskStallThreshold)
 	_ = nonNegative(LeaderSearchTimeout - LeaderSilenceTimeout)
 	_ = nonNegative(NodeFailureTimeout - MinSlowHoldTime)
 	_ = nonNegative(StartupCheckTimeout - LogReportTimeout)

@@ -16,8 +16,6 @@ const (
 	CampaignTimeout = 150 * time.Millisecond
 	// CampaignStagger separates the campaigns of consecutive voters.
 	CampaignStagger = 60 * time.Millisecond
-	// MaxUnsyncedApplyAge is for how long a leader's applies may run ahead of its log.
-	MaxUnsyncedApplyAge = time.Second
 	// RebalanceInterval separates a host's voluntary transfers.
 	RebalanceInterval = 50 * time.Millisecond
 	// RebalanceDelay is how long a preferred follower must have kept up before it gets the leadership.

@@ -27,7 +27,7 @@ type entryLog struct {
 	// The entries up to durable are those of storage, and pending has the rest. Those up to taken are in a Write.
 	durable, taken, lastIndex uint64
 	lastTerm                  uint64
-	// applied <= released <= committed. released is the last result of Node.TakeCommitted.
+	// applied <= released <= min(committed, durable). released is the last result of Node.TakeCommitted.
 	committed, released, applied uint64
 	// truncationCount is how often entries have been replaced.
 	truncationCount uint64

@@ -63,7 +63,7 @@ type Node struct {
 	id     uint64
 	group  uint32
 
-	announcesCommits, allowsUnsyncedApplies bool
+	announcesCommits bool
 	// messages may be sent at once, and responses belong to the next Write.
 	messages, responses []*wire.Raft
 	// takenState is the state of the last Write.

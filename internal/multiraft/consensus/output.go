@@ -43,31 +43,16 @@ func (n *Node) TakeMessages(send func(*wire.Raft)) {
 	n.messages = n.messages[:0]
 }
 
-// AllowUnsyncedApplies lets a leader apply the entries that a majority has synced without it, or ends that.
-func (n *Node) AllowUnsyncedApplies(isAllowed bool) { n.allowsUnsyncedApplies = isAllowed }
+func (n *Node) getAppliableIndex() uint64 { return min(n.log.committed, n.log.durable) }
 
-func (n *Node) getAppliableIndex() uint64 {
-	// A restart takes the membership and the terms of the applied entries from the log.
-	if n.allowsUnsyncedApplies && n.isLeader() && n.log.durable >= max(n.firstOwnIndex, n.membershipIndex) {
-		return n.log.committed
-	}
-	return min(n.log.committed, n.log.durable)
-}
-
-// TakeCommitted returns the last entry that may be applied. RecordApplied must follow its application.
+// TakeCommitted returns the last entry that is both committed and durable. RecordApplied must follow its application.
 func (n *Node) TakeCommitted() uint64 {
-	n.log.released = max(n.log.released, n.getAppliableIndex())
+	n.log.released = n.getAppliableIndex()
 	return n.log.released
 }
 
-// GetUnappliedEntry returns the entry at index, which must be in the log and not applied.
-func (n *Node) GetUnappliedEntry(index uint64) wal.Entry {
-	stored, pending := n.log.listEntries(index)
-	if len(stored) > 0 {
-		return stored[0]
-	}
-	return pending[0]
-}
+// GetUnappliedEntry returns the entry at index, which must be durable and not applied.
+func (n *Node) GetUnappliedEntry(index uint64) wal.Entry { return n.log.storage.ListEntries(index)[0] }
 
 // RecordApplied declares that the entries up to index have been applied.
 func (n *Node) RecordApplied(index uint64) { n.log.applied = index }

@@ -12,19 +12,9 @@ var consensusMutants = []mutant{
 		replacement: `if false {`,
 	},
 	{
-		name: "S2 a leader's tables get ahead of its log", test: "TestTablesOfLeaderWithStalledLogStayBehindThatLog",
-		original:    `if appliedIndex <= durableIndex {`,
-		replacement: `if true {`,
-	},
-	{
-		name: "S4 a leader with a stalled log commits without end", test: "TestLeaderWithStalledLogAppliesWhatBothFollowersHaveForALimitedTime",
-		original:    `&& !isWriteOverdue`,
-		replacement: `&& (!isWriteOverdue || true)`,
-	},
-	{
-		name: "P1 a leader applies uncommitted entries", test: "TestLeaderWithStalledLogAppliesNothingThatOnlyOneFollowerHas",
-		original:    `n.membershipIndex) { return n.log.committed`,
-		replacement: `n.membershipIndex) { return n.log.lastIndex`,
+		name: "P1 a leader acknowledges an entry that its own disk lacks", test: "TestOnlyLocallyDurableEntriesAreApplied",
+		original:    `return min(n.log.committed, n.log.durable)`,
+		replacement: `return n.log.committed`,
 	},
 	{
 		name: "H11 a quiescent replica ignores the failure detector", test: "TestLatePeersEndTheRenewalsOfAQuiescentReplicaAtOnce",
