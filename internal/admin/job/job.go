@@ -200,7 +200,8 @@ func DescribeFailure(jobKind string, err error) error {
 	case errors.Is(err, errRemovalUnconfirmed):
 		return fmt.Errorf("the %s has written everything, run it again only if `plimsoll job list` shows it: %w", jobKind, err)
 	default:
-		return fmt.Errorf("the %s is incomplete, run it again to resume it: %w", jobKind, err)
+		return fmt.Errorf("the %s is incomplete, run it again to resume it: %w; "+
+			"if `plimsoll job list` lacks it, as after a failover that has lost its start, it starts over and does not keep later writes", jobKind, err)
 	}
 }
 
