@@ -174,6 +174,9 @@ func (c *importCommand) importRows(ctx context.Context, target job.Target, progr
 	if err != nil {
 		return err
 	}
+	if err := running.WaitForStartOnStandby(ctx); err != nil {
+		return fmt.Errorf("this run has written no row, because the standby lacks the start of its job: %w", err)
+	}
 	loader := bulk.NewLoader(ctx, running, 0, progress)
 	if c.ifAbsent {
 		var mutex sync.Mutex

@@ -54,6 +54,8 @@ type Job struct {
 	// header holds the description. The keys of the cursors start with its key and a slash.
 	header    jobRow
 	isResumed bool
+	// start is the transaction that has written or read the header.
+	start client.Result
 
 	mutex   sync.Mutex
 	cursors map[string]*Cursor
@@ -88,8 +90,15 @@ func Start(ctx context.Context, target Target, definition Definition, preconditi
 	if err != nil {
 		return nil, err
 	}
-	job.header.version = cmp.Or(job.header.version, result.CommitTimestamp)
+	job.header.version, job.start = cmp.Or(job.header.version, result.CommitTimestamp), result
 	return job, nil
+}
+
+// WaitForStartOnStandby returns once a failover leaves the job resumable, or at once while the lag limit is lifted.
+func (j *Job) WaitForStartOnStandby(ctx context.Context) error {
+	target := j.target
+	target.SkipsSuspendedStandby = true
+	return target.waitForStandby(ctx, j.start)
 }
 
 // EncodeHeader returns the row that makes definition an unfinished job without progress.

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
@@ -99,6 +101,27 @@ func TestImportFailsAfterFailoverAndResumes(t *testing.T) {
 	o.runJob(input, false, "pass --without-standby", "import", "-")
 	o.runJob(input, true, "resumed", "import", "--without-standby", "-")
 	o.requireFinishedJob(input)
+}
+
+func TestImportWritesNoRowBeforeStandbyHasItsJob(t *testing.T) {
+	t.Parallel()
+	o := startJobTarget(t, 2)
+	o.repeatCommand(nil, "verify")
+	o.changeLink("--cut")
+	_, wait := o.startJob(bytes.NewReader(generateJobInput()), "import", "-")
+	db := localclustertest.OpenClient(t, o.cluster)
+	require.Eventually(t, func() bool {
+		for _, err := range db.Scan(t.Context(), client.PrefixRange([]byte("\xff\xffjob/"))) {
+			return err == nil
+		}
+		return false
+	}, time.Minute, 50*time.Millisecond)
+	require.Never(t, func() bool {
+		row, _ := db.Get(t.Context(), []byte("row/000000"))
+		return row.Found
+	}, time.Second, 50*time.Millisecond)
+	o.forceFailover()
+	o.requireJobResult(wait, false, "has written no row")
 }
 
 func TestImportDoesNotResumeOnChangedInput(t *testing.T) {
