@@ -51,6 +51,41 @@ These also had [passes](node-pass.md) of 2 ms, and skipped the verifier. They sa
 
 I had expected a longer checkpoint interval to help, since it writes less. It saved no measurable bytes, because few rows are overwritten within 24 s, and it took the memory that slow phases need.
 
+## Result
+
+`plimsoll bench --rate 150000 --duration 300s` on a third such machine, with at most 0.1% steal, in this order. The build also had the same day's changes to the commit path, which account for most of the CPU time.
+Bytes and CPU time are per commit. No run had a miss, a merge or compaction debt. 36b4e663 did not run beside them.
+
+| Passes | Verifier | p50 | p99 | p99.9 | Median second's p99 | Seconds above 50 ms | Lag p99 | Primary's CPU, µs | Disk, B | Unmerged, B |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 2 ms, the default | Passed | 21.4 | 99.8 | 251 | 38 | 39 | 309 | 68.7 | 2,787 | 959 |
+| 1 ms | Passed | 14.9 | 59.7 | 223 | 29 | 27 | 229 | 75.0 | 2,810 | 944 |
+| 2 ms | Skipped | 21.8 | 67.6 | 303 | 39 | 46 | 246 | 64.9 | 2,747 | 929 |
+| 1 ms | Skipped | 15.6 | 90.1 | 152 | 32 | 42 | 311 | 76.2 | 2,816 | 959 |
+
+The machine's first run, of 40 s with default flags, had a p99 of 113. A primary's deltas rose to between 2.9 and 3.5 GB in each slow phase, and returned to between 1.5 and 2.1 GB before the next, without a trend.
+
+The first run's stages, in ms:
+
+| Stage | p50 | p99 | Mean in a typical second | Mean in the slowest |
+|---|---|---|---|---|
+| `commit` | 13.6 | 84.3 | 13.7 | 94.0 |
+| `epoch` | 2.2 | 7.4 | 2.5 | 3.5 |
+| `worker_mailbox` | 0.2 | 2.4 | 0.4 | 0.6 |
+| `proposal` | 0.1 | 8.4 | 1.0 | 14.9 |
+| `quorum` | 7.2 | 62.9 | 7.7 | 72.2 |
+| `log_sync` | 1.1 | 11.9 | 2.5 | 33.7 |
+| `reply` | 1.2 | 4.5 | 1.3 | 1.3 |
+
+The machine spent 41% of its time in user mode, 7% in the kernel, 6% waiting for the disk and 47% idle. Each primary's log was syncing for 68% of the time.
+
+### What stands in the way of 50 ms
+
+Nearly every slow phase still has a second with a p99 of 80 to 450 ms, usually its last. The device then writes 310 to 380 MB/s, because the rates keep probing above their floor.
+Run 6 had such a second at 310 MB/s and run 4 at 280, so pacing alone may not remove it. The deltas now leave 0.7 GB below their threshold, which a lower floor could use. That has no run on a quiet host.
+
+**No run included merges.** They start after five to eight minutes and would add about a quarter to the bytes, which this disk probably cannot take at this rate. That the debt stays flat was not shown.
+
 ## Where the bytes go
 
 Per commit and for all four copies, in runs 3 to 6:
