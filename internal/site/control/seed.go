@@ -9,11 +9,11 @@ import (
 // cut at kv.SeedTimestamp would prove that it has followed a primary, and fence the one that it starts with.
 func omitSeed(report *wire.ShardReport) *wire.ShardReport {
 	const seed = uint64(kv.SeedTimestamp)
-	if report.ResolvedTimestamp != seed && report.AppliedTimestamp != seed {
+	if report.ResolvedTimestamp != seed && report.AppliedTimestamp != seed && report.LastCommitTimestamp != seed {
 		return report
 	}
 	report = report.CloneVT()
-	for _, timestamp := range []*uint64{&report.ResolvedTimestamp, &report.AppliedTimestamp} {
+	for _, timestamp := range []*uint64{&report.ResolvedTimestamp, &report.AppliedTimestamp, &report.LastCommitTimestamp} {
 		if *timestamp == seed {
 			*timestamp = 0
 		}

@@ -120,7 +120,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector.Detector, r
 		shards.HasUnreadOutageLog = shards.HasUnreadOutageLog || !entry.IsReadingOutageLog && state.FindOpenOutageLog(shard) != nil
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
-		shards.HasData = shards.HasData || entry.ResolvedTimestamp != 0 || kv.Timestamp(entry.LastCommitTimestamp) > kv.SeedTimestamp
+		shards.HasData = shards.HasData || entry.ResolvedTimestamp != 0 || entry.LastCommitTimestamp != 0
 		shards.LostBatchCount += int(entry.LostBatchCount)
 		shards.Floor = max(shards.Floor, kv.Timestamp(entry.FloorTimestamp))
 		if entry.Refill == wire.Refill_REFILL_FETCHING {
