@@ -391,6 +391,15 @@ A temporary program ran both loads for 5 s on three local nodes, and checked the
 A batch costs two replications and a round trip, or about four turns. With strict alternation, owners kept 19% of their rate. So further queued owners now go first for as long as the batch has
 already waited, up to 60 ms in all, which left them 30 to 39%. The faster rates of the first rows came from starving the `Add`s.
 
+Two alternating pairs of whole builds followed, on the same busy machine. With a delay, the updates are now slower, because the `Add`s get their turns:
+
+| Delay | Version | Updates/s | `Add`s' p50 | Their p99 |
+|---|---|---|---|---|
+| None | 36b4e663 | 75, 32 | 15, 52 | 36, 375 |
+| | New | 358, 182 | 11, 25 | 35, 95 |
+| 2 ms | 36b4e663 | 154, 94 | 631, 331 | 1,432, 1,142 |
+| | New | 86, 55 | 63, 73 | 106, 129 |
+
 ## 13. A default turn cannot be halved
 
 P4 forbids a function to see a value before that is committed, and a commit needs a sync on a majority of machines. So between the starts of two functions on one row lie, in sequence:
