@@ -21,7 +21,7 @@ Together: no promotion loses a commit that was reported as `standby`, and only o
 | | The client | Rejected. It leaves out old clients and HTTP, and repeats the logic in three languages. |
 | | The gateway, after the decision | Chosen. One hook where a call finishes covers commits, failed conditions, `Resolve` and reads. |
 | Who knows the policy | Each gateway caches the catalog | Rejected. A gateway that has missed `policy set` acknowledges early. A version in each vote repairs that, but costs every prefix bytes and a fetch protocol. |
-| | The vote names the durable prefixes | Chosen. A leader that has the request names none unless it touches one. One that answers a query names all, and the gateway compares them with the request. |
+| | The vote names the durable prefixes | Chosen. A leader that has the request names none in a yes vote unless it touches one. One that votes no or answers a query names all, and the gateway compares them with the request. |
 | When a lifted limit skips the wait | By the gateway's site state | Rejected. A paused gateway skips it after the limit has returned, and only a timer would bound that. |
 | | By the epoch | Chosen. It needs no clock: the sequencer stops waiving, and its next epoch is the barrier. It costs a commit at most one more fetch. |
 | An idempotent repeat that only reads | The client waits | Rejected alone, because an old client would not. |

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -73,11 +74,21 @@ func splitLines(text string) []string {
 
 func (a *app) runScript(ctx context.Context, db *client.Client, script txnscript.Script, durability client.Durability) error {
 	var reads []txnscript.Read
-	result, err := db.UpdateWithResult(ctx, func(txn *client.Txn) (err error) {
+	run := func(txn *client.Txn) (err error) {
 		txn.SetDurability(durability)
 		reads, err = script.Run(txn)
 		return err
-	})
+	}
+	result, err := db.UpdateWithResult(ctx, run)
+	if errors.Is(err, client.ErrConditionFailed) && durability == client.DurabilityDefault {
+		// The failure may show an earlier run of the script, whose writes to a durable prefix the standby lacks.
+		result, err = db.UpdateWithResult(ctx, func(txn *client.Txn) error {
+			if err := script.ReadWrittenRows(txn); err != nil {
+				return err
+			}
+			return run(txn)
+		})
+	}
 	if err != nil {
 		return err
 	}

@@ -104,7 +104,9 @@ func (s *services) recordOutcome(call *Call, t *transaction) {
 // waitForStandby returns true if call has to wait before it may finish with err. Otherwise it completes a successful response.
 func (s *services) waitForStandby(call *Call, err *pb.Error) bool {
 	wait, response := &call.standby, &call.response
-	if call.ignoresLag || call.isAnswered || err != nil && err.Code != pb.Error_CONDITION_FAILED || response.Resolve != nil && !response.Resolve.Committed {
+	// These errors can show a repeated request the row of its first attempt.
+	revealsRow := err.GetCode() == pb.Error_CONDITION_FAILED || err.GetImmutable()
+	if call.ignoresLag || call.isAnswered || err != nil && !revealsRow || response.Resolve != nil && !response.Resolve.Committed {
 		return false
 	}
 	wait.timestamp, wait.failure = max(wait.timestamp, kv.Timestamp(response.Commit.GetCommitTimestamp())), err

@@ -159,6 +159,17 @@ func TestFailedConditionWaitsForStandby(t *testing.T) {
 	h.requireError(result, pb.Error_CONDITION_FAILED, "")
 }
 
+func TestImmutableRowErrorWaitsForStandby(t *testing.T) {
+	h := newHarnessWithStandby(t)
+	_, request := h.newCommit(0)
+	result := h.submit(request)
+	vote := newVote(getTransactionKey(takeMessages[*wire.Prepare](h, 1)[0].Message), 0, aborted, h.getNextTimestamp())
+	vote.Failure, vote.Key, vote.DurablePrefixes = wire.Failure_FAILURE_IMMUTABLE, findKey(0), [][]byte{findKey(0)}
+	h.deliver(2, vote)
+	h.requireWait(result, h.getNextTimestamp())
+	h.requireError(result, pb.Error_PERMISSION_DENIED, "immutable")
+}
+
 func TestEmptyDurableCommitWaitsForEarlierCommits(t *testing.T) {
 	h := newHarnessWithStandby(t)
 	result := h.submit(&pb.Request{Commit: &pb.CommitRequest{Durability: standbyDurability}})

@@ -217,7 +217,7 @@ func (c *caller) authorizeRequest(request *pb.Request) (failure *pb.Error) {
 	if c == nil {
 		return nil
 	}
-	if request.Commit != nil || request.Resolve != nil || request.Get.GetLockOwner() != 0 {
+	if request.Commit != nil && !isOnlyStandbyWait(request.Commit) || request.Resolve != nil || request.Get.GetLockOwner() != 0 {
 		failure = c.authorize(security.RoleWrite)
 	}
 	if failure == nil {
@@ -227,4 +227,12 @@ func (c *caller) authorizeRequest(request *pb.Request) (failure *pb.Error) {
 		c.session.usage.DeniedCount.Add(1)
 	}
 	return failure
+}
+
+// isOnlyStandbyWait reports whether commit has no field but durability and read_point. It ends a transaction that has only read, and reaches no shard.
+func isOnlyStandbyWait(commit *pb.CommitRequest) bool {
+	if commit.Durability != pb.Durability_DURABILITY_STANDBY || len(commit.Mutations) > 0 {
+		return false
+	}
+	return commit.SizeVT() == (&pb.CommitRequest{Durability: commit.Durability, ReadPoint: commit.ReadPoint}).SizeVT()
 }

@@ -43,6 +43,20 @@ func TestRoles(t *testing.T) {
 			t.Errorf("response counts are %v, expected one PERMISSION_DENIED", counts)
 		}
 	})
+	t.Run("reader may wait for the standby", func(t *testing.T) {
+		const standby = pb.Durability_DURABILITY_STANDBY
+		_, err := callers[security.RoleRead].Commit(newContext(t), &pb.CommitRequest{Durability: standby})
+		requireSuccess(t, err)
+		for _, request := range []*pb.CommitRequest{
+			{Durability: standby, Mutations: newPutRequest("key", nil).Mutations},
+			{Durability: standby, Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: []byte("key")}}},
+			{Durability: standby, LockOwner: 1},
+		} {
+			if _, err := callers[security.RoleRead].Commit(newContext(t), request); status.Code(err) != codes.PermissionDenied {
+				t.Errorf("Commit of {%v} returned %v, expected PERMISSION_DENIED", request, err)
+			}
+		}
+	})
 	t.Run("stream checks each request of a compressed batch", func(t *testing.T) {
 		stream, err := callers[security.RoleRead].Batch(newContext(t))
 		requireSuccess(t, err)

@@ -60,6 +60,12 @@ func TestVoteNamesDurablePrefixesUnlessRequestHasNone(t *testing.T) {
 	failing := c.newPrepare(newPut("other", "2"))
 	failing.Conditions = newAbsentCondition("durable/1")
 	c.requireDurablePrefixes(c.requestVote(failing), "[durable/]")
+	// The gateway reports this failure without the other shards' votes.
+	failing = c.newCrossShardPrepare(newPut("other", "2"))
+	failing.Conditions = newAbsentCondition("other/present")
+	c.commit(newPut("other/present", "1"))
+	failing.StartTimestamp = uint64(c.issueTimestamp())
+	c.requireDurablePrefixes(c.requestVote(failing), "[durable/]")
 	reading := c.newPrepare(newPut("other", "3"))
 	reading.ReadKeys = [][]byte{[]byte("durable/1")}
 	c.requireDurablePrefixes(c.requestVote(reading), "[durable/]")

@@ -9,8 +9,8 @@ import (
 
 // listDurablePrefixes returns wire.Vote.DurablePrefixes for the status that t has just reached.
 func (table *transactionTable) listDurablePrefixes(t *transaction) [][]byte {
-	// Any later status decides the whole transaction, whose keys on other shards the leader does not know.
-	if t.phase == phaseVoting && !t.isDurable {
+	// A no vote, like any later status, decides the whole transaction, whose keys on other shards the leader does not know.
+	if t.phase == phaseVoting && !t.isDurable && t.failure == wire.Failure_FAILURE_NONE {
 		return nil
 	}
 	return table.catalog.GetDurablePrefixes()

@@ -12,6 +12,9 @@ The open bugs are the [known issues](../../docs/reference/known-issues.md).
 - [A standby answered with arbitrarily old rows](standby-serves-old-rows.md)
 - [A feed missed the commits between the call and its first iteration](feed-starts-at-first-iteration.md)
 - [`promote --force` fenced a healthy primary, and then no site accepted writes](promotion-ends-all-writes.md)
+- [A repeated request learned of a durable commit that a failover then lost](repeat-reveals-unconfirmed-commit.md)
+- [A durability policy broke the transactions of readers](reader-cannot-wait-for-standby.md)
+- [A policy on a prefix with a hash tag reached only one shard's leader](tagged-policy-reaches-one-leader.md)
 - [Repeated flags and ambiguous units were misread without a word](misread-flags-and-units.md)
 - [A failed commit named a true condition instead of its exceeded bound](true-condition-reported-as-failed.md)
 - [An intact disk was taken for a reverted one after a crash just after its start](intact-disk-reverted-after-second-crash.md) (open)

@@ -47,6 +47,24 @@ func (script Script) Run(txn *client.Txn) ([]Read, error) {
 	return reads, nil
 }
 
+// ReadWrittenRows reads the keys and ranges that the script would write, so that their durability policies apply to txn even if it writes nothing.
+func (script Script) ReadWrittenRows(txn *client.Txn) error {
+	var keys [][]byte
+	for _, s := range script {
+		if s.deleted != nil {
+			for _, err := range txn.Scan(client.Range{Start: s.deleted.Start, End: s.deleted.End, Limit: 1}) {
+				if err != nil {
+					return err
+				}
+			}
+		} else if !s.isRead() {
+			keys = append(keys, s.key)
+		}
+	}
+	_, err := txn.GetMany(keys)
+	return err
+}
+
 // listStoredKeys returns the key of each read that is independent of the script's writes, so that one round trip serves them all.
 func (script Script) listStoredKeys() (keys [][]byte) {
 	for _, s := range script {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,6 +90,16 @@ func TestPoliciesStaySortedAndUnique(t *testing.T) {
 	}
 	if _, err := RemovePolicy(stored, []byte("b")); err == nil {
 		t.Error("RemovePolicy accepted a prefix without a policy")
+	}
+}
+
+func TestChangeOfPrefixWithHashTagHasRangeOnEveryShard(t *testing.T) {
+	request, err := NewChangeRequest(&wire.Catalog{}, []byte("event/{7}/"), &pb.ReadPoint{Timestamp: 1 << 20}, 8, 1)
+	if err != nil || !slices.ContainsFunc(request.ReadRanges, func(keyRange *pb.KeyRange) bool {
+		_, isOneShard := kv.ShardOfRange(kv.Range{Start: keyRange.Start, End: keyRange.End}, 8)
+		return !isOneShard
+	}) {
+		t.Errorf("NewChangeRequest returned %v and %v, expected a range that spans all shards", request, err)
 	}
 }
 

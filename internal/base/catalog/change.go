@@ -30,11 +30,12 @@ func NewChangeRequest(next *wire.Catalog, prefix []byte, readPoint *pb.ReadPoint
 	}
 	// In wait-die, the oldest transaction waits for the prefix's writers instead of being refused.
 	const oldestPriority = 1
-	locked := GetPrefixRange(prefix)
+	// A leader recognizes a change by a range in its part. That of a prefix with a hash tag is on one shard, and catalogKeys is on all.
+	locked, catalogKeys := GetPrefixRange(prefix), kv.PrefixRange([]byte(kv.CatalogKeyPrefix))
 	request := &pb.CommitRequest{
 		TransactionId: kv.NewReservedTxnID(kv.Timestamp(readPoint.Timestamp).Epoch(), unique).Append(nil),
 		ReadPoint:     readPoint, ReadKeys: NewReadRequest().Keys, Priority: oldestPriority, Durability: pb.Durability_DURABILITY_STANDBY,
-		ReadRanges: []*pb.KeyRange{{Start: locked.Start, End: locked.End}},
+		ReadRanges: []*pb.KeyRange{{Start: locked.Start, End: locked.End}, {Start: catalogKeys.Start, End: catalogKeys.End}},
 	}
 	for shard := range kv.ShardID(shardCount) {
 		request.Mutations = append(request.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: kv.CatalogKey(shard), Value: value})

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
@@ -178,6 +179,36 @@ func TestDurabilityOnProcesses(t *testing.T) {
 	require.Contains(t, <-waiting, "with primary durability")
 	c.run("policy", "remove", "--prefix", "invoice/")
 	require.NotContains(t, c.run("put", "invoice/4", "1"), "durability")
+}
+
+func TestRepeatWithKeyOutsideDurablePrefixWaitsForStandby(t *testing.T) {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 8, PrimaryNodeCount: 1, StandbyNodeCount: 1, LagLimit: 2 * time.Minute})
+	c := commandLine{t: t, directory: cluster.Directory()}
+	c.run("policy", "set", "--prefix", "invoice/", "--durability", "standby")
+	c.run("put", "invoice/void/1", "draft")
+	c.run("local", "link", "--cut")
+	for index, write := range []string{"put invoice/1 due", "delete-prefix invoice/void/"} {
+		key := fmt.Sprint("request/", index)
+		command := []string{"txn", "--timeout", "2s", "if-absent " + key, "put " + key + " done", write}
+		c.expectFailure("unknown", command...)
+		c.waitForOutput("done", "get", key)
+		c.expectFailure("unknown", command...)
+	}
+	c.run("local", "link", "--heal")
+	c.expectFailure("condition failed", "txn", "--timeout", "1m", "if-absent request/0", "put invoice/1 due")
+}
+
+func TestPolicyOfPrefixWithHashTagReachesAllShards(t *testing.T) {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 8, PrimaryNodeCount: 1, StandbyNodeCount: 1})
+	c := commandLine{t: t, directory: cluster.Directory()}
+	// Expiry starts only once the leader of shard 0, which has no key of this prefix, has read the catalog.
+	const prefix = "event/{7}/"
+	require.NotZero(t, kv.ShardOfKey([]byte(prefix), 8))
+	c.run("policy", "set", "--prefix", prefix, "--ttl", "1s")
+	c.run("put", prefix+"1", "loaded")
+	c.waitForOutput("Rows:   0,", "usage", "--prefix", prefix)
 }
 
 func TestBackupCarriesPolicies(t *testing.T) {

@@ -20,6 +20,16 @@ var durabilityMutants = []mutant{
 		replacement: `t.outcome.commitTimestamp)`,
 	},
 	{
+		name: "D1 a no vote names only the prefixes of its own keys", test: "TestVoteNamesDurablePrefixesUnlessRequestHasNone",
+		original:    `!t.isDurable && t.failure == wire.Failure_FAILURE_NONE`,
+		replacement: `!t.isDurable`,
+	},
+	{
+		name: "D1 the error for an immutable row does not wait", test: "TestImmutableRowErrorWaitsForStandby",
+		original:    `pb.Error_CONDITION_FAILED || err.GetImmutable()`,
+		replacement: `pb.Error_CONDITION_FAILED`,
+	},
+	{
 		name: "D1 a repeated vote names no durable prefix", test: "TestVoteNamesDurablePrefixesUnlessRequestHasNone",
 		original:    ` DurablePrefixes: table.catalog.GetDurablePrefixes(),`,
 		replacement: ``,
