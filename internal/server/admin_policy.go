@@ -19,6 +19,9 @@ import (
 )
 
 func (a adminService) ListPolicies(ctx context.Context, _ *pb.ListPoliciesRequest) (*pb.ListPoliciesResponse, error) {
+	if _, err := a.requireCatalogVersion(ctx); err != nil {
+		return nil, err
+	}
 	current, _, err := a.readCatalog(ctx)
 	unconfirmed := time.Duration(a.server.node.Tasks.Stats.UnconfirmedNanoseconds.Load())
 	return &pb.ListPoliciesResponse{Policies: current.ListPolicies(), UnconfirmedClockMs: uint64(unconfirmed.Milliseconds())}, err
@@ -58,7 +61,21 @@ func (a adminService) RemovePolicy(ctx context.Context, request *pb.RemovePolicy
 	return response, err
 }
 
-// readCatalog returns the primary's latest catalog, and the read point of that.
+// requireCatalogVersion returns the site's state, or an error below version 6. A node of an earlier release stops at a request with a catalog key.
+func (a adminService) requireCatalogVersion(ctx context.Context) (*wire.SiteState, error) {
+	state, err := queryAgent(ctx, a.server, (*control.Agent).GetState)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(state.GetShards()) == 0:
+		return nil, convertError(&pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the node is starting"})
+	case !state.Allows(version.V6):
+		return nil, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "declarations need deployment version 6; see `plimsoll upgrade --help`"})
+	}
+	return state, nil
+}
+
+// readCatalog returns the primary's latest catalog, and the read point of that. It must follow requireCatalogVersion.
 func (a adminService) readCatalog(ctx context.Context) (*catalog.Catalog, *pb.ReadPoint, error) {
 	response, err := a.server.frontend.callGateway(ctx, &pb.Request{Get: catalog.NewReadRequest()}, true)
 	if err != nil {
@@ -71,12 +88,9 @@ func (a adminService) readCatalog(ctx context.Context) (*catalog.Catalog, *pb.Re
 // changeCatalog commits the result of edit, which may change the declarations under prefix and runs once per attempt.
 // It returns once the standby has the change, unless the lag limit is lifted. mayShorten is as in catalog.CheckRetentionChange.
 func (a adminService) changeCatalog(ctx context.Context, prefix []byte, mayShorten bool, edit func(next *wire.Catalog) error) (pb.Durability, error) {
-	state, err := queryAgent(ctx, a.server, (*control.Agent).GetState)
+	state, err := a.requireCatalogVersion(ctx)
 	if err != nil {
 		return 0, err
-	}
-	if state != nil && !state.Allows(version.V6) {
-		return 0, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "declarations need deployment version 6; see `plimsoll upgrade --help`"})
 	}
 	for deadline := time.Now().Add(timing.DefaultRetryTimeout); ; time.Sleep(timing.CollectorRetryDelay) {
 		durability, err := a.tryChangeCatalog(ctx, prefix, mayShorten, edit, len(state.GetShards()))
@@ -88,9 +102,6 @@ func (a adminService) changeCatalog(ctx context.Context, prefix []byte, mayShort
 }
 
 func (a adminService) tryChangeCatalog(ctx context.Context, prefix []byte, mayShorten bool, edit func(next *wire.Catalog) error, shardCount int) (pb.Durability, error) {
-	if shardCount == 0 {
-		return 0, convertError(&pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the node is starting"})
-	}
 	current, readPoint, err := a.readCatalog(ctx)
 	if err != nil {
 		return 0, err

@@ -13,6 +13,7 @@ The open bugs are the [known issues](../../docs/reference/known-issues.md).
 - [A feed missed the commits between the call and its first iteration](feed-starts-at-first-iteration.md)
 - [`promote --force` fenced a healthy primary, and then no site accepted writes](promotion-ends-all-writes.md)
 - [A repeated request learned of a durable commit that a failover then lost](repeat-reveals-unconfirmed-commit.md)
+- [`policy list` stopped a node during a rolling upgrade](catalog-read-stops-old-node.md)
 - [A durability policy broke the transactions of readers](reader-cannot-wait-for-standby.md)
 - [A policy on a prefix with a hash tag reached only one shard's leader](tagged-policy-reaches-one-leader.md)
 - [Repeated flags and ambiguous units were misread without a word](misread-flags-and-units.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,13 +23,28 @@ const catalogFormatVersion = 4
 // With nil, it only checks that it may.
 type DeclarationWriter func(ctx context.Context, declarations *wire.Catalog) error
 
+// getCatalogRange selects shard 0's catalog row. The nodes of 36b4e663 place its key on another shard, so
+// a Get of it can stop a node during a rolling upgrade. A scan of one shard does not depend on the placement.
+func getCatalogRange() client.Range {
+	key := kv.CatalogKey(0)
+	return client.Range{Start: key, End: kv.GetSuccessor(key), Limit: 1}.InShard(0)
+}
+
+// readCatalogValue returns the value in a scan of getCatalogRange, or nil if the row is absent.
+func readCatalogValue(rows iter.Seq2[client.Row, error]) ([]byte, error) {
+	for row, err := range rows {
+		return row.Value, err
+	}
+	return nil, nil
+}
+
 // copyCatalog adds the catalog row of source to the manifest.
 func (m *manifest) copyCatalog(ctx context.Context, source Source) error {
-	row, err := source.Get(ctx, kv.CatalogKey(0))
+	value, err := readCatalogValue(source.Scan(ctx, getCatalogRange()))
 	if err != nil {
 		return fmt.Errorf("back up the catalog: %w", err)
 	}
-	if m.Catalog = row.Data; row.Found {
+	if m.Catalog = value; len(value) > 0 {
 		m.FormatVersion = max(m.FormatVersion, catalogFormatVersion)
 	}
 	return nil
@@ -49,11 +65,11 @@ func (s *State) readDeclarations(ctx context.Context) (*wire.Catalog, error) {
 
 // checkDeclarations looks up the catalog, because a DeclarationWriter moves no cursor.
 func checkDeclarations(ctx context.Context, db *client.Client, expected *wire.Catalog) error {
-	row, err := db.Get(ctx, kv.CatalogKey(0))
+	value, err := readCatalogValue(db.Scan(ctx, getCatalogRange()))
 	if err != nil {
 		return err
 	}
-	actual, err := catalog.Decode(row.Data)
+	actual, err := catalog.Decode(value)
 	if err != nil {
 		return err
 	}
@@ -73,11 +89,11 @@ func checkDeclarations(ctx context.Context, db *client.Client, expected *wire.Ca
 // requireNoImmutablePrefix refuses a target whose policies would refuse the replay. Any writer can start a
 // restore's job, so an exemption for it would let every writer change immutable rows.
 func requireNoImmutablePrefix(txn *client.Txn) error {
-	row, err := txn.Get(kv.CatalogKey(0))
+	value, err := readCatalogValue(txn.Scan(getCatalogRange()))
 	if err != nil {
 		return err
 	}
-	declared, err := catalog.Decode(row.Data)
+	declared, err := catalog.Decode(value)
 	for _, policy := range declared.ListPolicies() {
 		if policy.ImmutableMs != 0 {
 			return fmt.Errorf("the prefix %.80q is already immutable: remove that policy first; the restore declares the backup's policies at its end", policy.Prefix)

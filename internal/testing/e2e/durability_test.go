@@ -18,6 +18,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
@@ -242,5 +244,28 @@ func TestBackupCarriesPolicies(t *testing.T) {
 		target.run("restore", location)
 		require.NotContains(t, target.run("policy", "list"), prefixes[1])
 		target.expectOutput("with standby durability", "put", prefixes[0]+"2", "new")
+	}
+}
+
+// The previous release places the catalog's keys on other shards, and a node stops at a key that is not its shard's.
+func TestReleaseSurvivesCatalogReadsDuringUpgrade(t *testing.T) {
+	if getReleaseVersion(t) != version.V5 {
+		t.Skip("needs a deployment of 36b4e663")
+	}
+	previous, current := startRelease(t, "--no-standby", "--shards", "64")
+	deployment, err := config.Load(filepath.Join(current.directory, config.FileName))
+	require.NoError(t, err)
+	for _, upgraded := range []string{"2", "3"} {
+		current.run("local", "restart", upgraded)
+		for _, node := range deployment.Nodes {
+			endpoint := node.ClientAddress
+			// The previous release has no such method, and this one refuses it.
+			_, err := current.tryRun("policy", "list", "--endpoints", endpoint)
+			require.Error(t, err)
+			location := filepath.Join(t.TempDir(), "backup")
+			current.run("backup", location, "--endpoints", endpoint)
+			current.run("restore", location, "--endpoints", endpoint)
+		}
+		require.NotContains(t, previous.run("local", "list"), "stopped")
 	}
 }
