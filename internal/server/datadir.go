@@ -136,7 +136,7 @@ func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirect
 	directory, err := lockDataDirectory(deployment, self, nil)
 	if err == nil && directory.isInitializing() {
 		directory.close()
-		return nil, fmt.Errorf("the initialization of data directory %s was interrupted: run `plimsoll init --node %d` again", directory.path, self.ID)
+		return nil, fmt.Errorf("the initialization of data directory %s was interrupted: run `plimsoll init --node %d` again, with the same --from-backup if it had one", directory.path, self.ID)
 	}
 	return directory, err
 }
