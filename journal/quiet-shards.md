@@ -68,7 +68,7 @@ Before quiescence, the idle primary with 1,024 shards used 1.08 cores, and the d
 
 **The targets of a third at light load and when idle, and of 80% with 1,024 shards, are missed.**
 
-- At 1,500 commits/s on real nodes, the CPU and the disk bytes did not fall measurably (measured while the deferral of decisions was mostly suspended). Each vote still needs three syncs and four packets, and only a delay would merge them. Of a primary's CPU, the sockets' goroutines take 21%, Go's monitor and scheduler 19%, the log 13% and the clients' connections 10%.
+- At 1,500 commits/s on real nodes, the primary used 1.82 and 1.73 cores against 1.97 and 1.81, and wrote 18 MB/s against 20 and 16. Its median was 10 and 11 ms against 12 and 17, so the saved work mostly became smaller batches. Each vote still needs three syncs and four packets, and only a delay would merge them. Of a primary's CPU, the sockets' goroutines take 21%, Go's monitor and scheduler 19%, the log 13% and the clients' connections 10%.
 - Nine primary nodes with 128 shards at 1,000 commits/s saturated the four cores. Their median fell from 43 and 52 ms to 33 and 30, but their batches shrank, and both sites sent 53 and 56 packets per commit against 48 and 43. Separate machines were not measured.
 - An idle node with 64 shards still ticks every loop 100 times a second, and exchanges about 200 heartbeats, probes and leases.
 - With 1,024 shards on four cores, the periodic work of both sites is still over a third of the CPU. Only closing outside the log, or a longer lag, would remove it.

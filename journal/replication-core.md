@@ -28,7 +28,7 @@ The events are lost, repeated and reordered messages, delayed writes and applies
 There are two intended differences. A shard's leader does not build the empty appends that announce a commit index, which were dropped before.
 And the library ignores a completed write from an earlier term, while the `Node` ignores one only if entries have been replaced since, so it may apply sooner.
 
-Eight mutants of the replication rules fail this test or one of two direct ones. The random schedules alone missed those two: a commit index beyond the compared entries, and the write of a replaced entry.
+Six mutants of the replication rules fail this test, and two more fail direct ones. The random schedules alone missed those two: a commit index beyond the compared entries, and the write of a replaced entry.
 
 ## Result
 
