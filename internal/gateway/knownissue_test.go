@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/testing/knownissue"
 )
 
@@ -58,4 +61,14 @@ func TestLargestCommitIsAdmittedInTimeBesideMediumWriters(t *testing.T) {
 	}
 	requireEqual(t, "the result beside one size class", admitLargestCommits(1<<20), nil)
 	knownissue.RequireFailure(t, "commit 2 of 16777216 bytes was refused for 30s", admitLargestCommits(200_000, 400_000, 1<<20))
+}
+
+func TestCatalogKeyIsNotSentBelowVersion6(t *testing.T) {
+	h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = uint32(version.V5) })
+	var failure error
+	if result := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{kv.CatalogKey(0)}}}); result.GetError() == nil {
+		read := takeMessages[*wire.Read](h, 1)[0].Message
+		failure = fmt.Errorf("the key %q was sent to shard %d, whose leader may place it elsewhere", read.Keys[0], read.Shard)
+	}
+	knownissue.RequireFailure(t, "was sent to shard 0", failure)
 }
