@@ -6,6 +6,7 @@ The open bugs are the [known issues](../../docs/reference/known-issues.md).
 - [`import` skipped rows that resembled a header or a title](import-skips-rows-as-headers.md)
 - [An `import` whose start a failover had lost promised to resume](job-start-lost-in-failover.md)
 - [A primary that was initialized from a backup again could not rejoin](seeded-primary-cannot-rejoin.md)
+- [Nothing expired after `site detach`](detached-site-never-expires.md)
 - [A resumed `import` reverted later writes](resumed-job-reverts-later-writes.md)
 - [A restart without `--retention` pruned a five-year backup to a week](restart-shortens-retention.md)
 - [`undo --prefix` reverted parts of transactions without a word](undo-splits-transactions.md)

@@ -221,10 +221,15 @@ func (c *Collector) fetchBatch(s *source) {
 	if s.barrierSequence == s.mergedSequence {
 		request.Barrier = uint64(s.barrier)
 	}
-	if c.visibleCut >= s.barrier || c.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
+	if c.isInAllSites(s.barrier) {
 		request.DiscardUpTo = s.barrierSequence
 	}
 	c.env.Send(kv.NodeID(s.Leader), request)
+}
+
+// isInAllSites reports whether the standby, if the deployment has one, has applied the commits up to timestamp.
+func (c *Collector) isInAllSites(timestamp kv.Timestamp) bool {
+	return timestamp <= c.visibleCut || c.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY
 }
 
 func (c *Collector) receiveBatches(result *wire.FetchLostResult) {

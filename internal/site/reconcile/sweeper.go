@@ -32,7 +32,7 @@ type sweeper struct {
 	mustMarkEnd bool
 }
 
-// assignSweep returns state if its task has finished in both sites, so that no failover can undo it.
+// assignSweep returns state if its task has finished in all sites, so that no failover can undo it.
 func (c *Collector) assignSweep(state wire.Timeline_TombstoneState) wire.Timeline_TombstoneState {
 	switch s := c.sweeper; {
 	case state == wire.Timeline_NONE:
@@ -43,7 +43,7 @@ func (c *Collector) assignSweep(state wire.Timeline_TombstoneState) wire.Timelin
 		if state == wire.Timeline_OBSOLETE {
 			c.sweeper.remaining = kv.TombstoneRange()
 		}
-	case s.finishedAt != 0 && len(s.keptVoteKeys) == 0 && !s.mustMarkEnd && s.finishedAt <= c.visibleCut:
+	case s.finishedAt != 0 && len(s.keptVoteKeys) == 0 && !s.mustMarkEnd && c.isInAllSites(s.finishedAt):
 		return state
 	}
 	return wire.Timeline_NONE

@@ -1007,8 +1007,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P8 lost batches are discarded before the standby has their rows", test: "TestLostBatchesAreKeptUntilTheStandbyHasTheirRows",
-		original:    `c.visibleCut >= s.barrier || c.state.LimitState`,
-		replacement: `true || c.state.LimitState`,
+		original:    `if c.isInAllSites(s.barrier) {`,
+		replacement: `if true {`,
 	},
 	{
 		name: "P10 a vote in a known term is not persisted", test: "TestVoteInAKnownTermIsDurableBeforeItIsSent",
