@@ -15,7 +15,7 @@ It has a timestamp, and three readings that were taken after that timestamp had 
 | Reading | Advances by | Used for |
 |---|---|---|
 | Uptime | Only what a monotonic clock has measured. A node that takes over counts from when it first read the last sample. | Immutable periods |
-| Age | Uptime, plus a gap of less than a day between two samplers, if at least two wall clocks agree on it before and after | TTLs from the last write |
+| Age | Uptime, plus a gap of less than a day between two samplers, if at least two wall clocks agree on it before and after, and the new sampler's monotonic clock does not [refute it](bugs/fast-standby-clocks-expire-rows.md) | TTLs from the last write |
 | Trusted time | Age. It is never above the site's clock, follows that through a step of up to 1 s, and is raised to it by `policy confirm-clock` or the first such TTL. | TTLs from a JSON time |
 
 A **horizon** for a period is the timestamp of the last sample that is at least that old. Every row at or below it is older. A row above it counts as young,
@@ -93,12 +93,12 @@ Wrong guesses:
 | A switchover | Catalog, samples and cursors are rows. The new primary continues. | The same. Rows are young until its nodes have read the samples. |
 | A forced failover | Lost deletes have reserved IDs and get no entry. Their rows return, and expire again. Expiry pauses while deletions are recorded. | The rollback applies no vote, so it is exempt. Horizons of the old timeline are discarded. |
 | `reconcile apply` | No expiry leaves a tombstone that would block it. An applied row has a new age. | An entry that overwrites a young row is refused with the key, and stays pending. |
-| Backup and `restore` | The log has ordinary deletes. Samples are not copied, and ages start again. Expiry pauses while a restore is unfinished. | Policies are declared after the replay. A target that already has a TTL or an immutable period is refused. |
+| Backup and `restore` | The log has ordinary deletes. Samples are not copied, and ages start again. Expiry pauses while a restore is unfinished. | Policies are declared after the replay. A target that already has an immutable period is refused. |
 | `undo` | It also reverts the expiries in its window. Those rows have a new age, or the same JSON time. | It is refused with the key. |
 | `import` | Rows count from the import, or from their JSON time. | New keys load. An existing young key is refused. |
 | A range delete | A batch that overlaps it conflicts. | It is refused with the first young key of a shard, and deletes nothing. |
 | One wrong clock | The median ignores it. With two clocks the earlier counts, and with one no gap or step does. | No wall clock is read. |
-| All clocks step forward | Ages ignore it. JSON times wait for `policy confirm-clock`. During a restart of the whole site, a step under a day is taken for downtime. | No wall clock is read. |
+| All clocks step forward | Ages ignore it. JSON times wait for `policy confirm-clock`. A sampler that has just started takes a step under a day for downtime. | No wall clock is read. |
 | A rolling upgrade | Policies are refused below deployment version 6, and nothing runs without one. | The same. |
 | A changed policy | A batch from before the change fails its condition. | The change locks the prefix (C12). |
 | Durability | Batches under such a prefix wait for the standby. | A refusal has written nothing. |

@@ -2,7 +2,7 @@
 //
 // A row has only a version. A chain of wire.ClockSample rows dates versions, with these invariants:
 //   - Between two samples, uptime grows by at most the real time, whatever any wall clock shows.
-//   - So does age, unless most of a site's clocks are wrong by less than MaxDowntime across a change of the sampler.
+//   - So does age, unless most of a site's clocks are wrong by less than MaxDowntime across a change to a sampler that has just started.
 //   - The trusted time grows by at most the age and maxFollowedStep, unless an operator has confirmed the site's time.
 //
 // See journal/expiry-and-retention.md.
@@ -28,12 +28,37 @@ const (
 	maxFollowedStep = time.Second
 	// maxConfirmationDelay covers the time from a confirmation to the next sample.
 	maxConfirmationDelay = 3 * timing.ClockSampleInterval
+	// maxObservationDelay covers the time until a node reads a sample, or a standby's cut passes it.
+	maxObservationDelay = 3 * timing.ClockSampleInterval
 )
 
 // SiteTime bounds the median of a site's wall clocks, in Unix nanoseconds. Of two clocks, it covers both.
 type SiteTime struct {
 	Min, Max   int64
 	ClockCount int
+}
+
+// ObservedClock continues the wall times of other nodes' samples or commits with a monotonic clock. The zero value has observed none.
+type ObservedClock struct {
+	lastWallTime int64
+	// origin is the highest difference of a wall time and the monotonic time of its observation, or zero.
+	origin int64
+}
+
+// Observe takes the newest wall time at the monotonic time now, or zero. The first one can have any age, so only changes count.
+func (c *ObservedClock) Observe(wallTime int64, now time.Duration) {
+	if c.lastWallTime != 0 && wallTime != c.lastWallTime {
+		c.origin = max(c.origin, wallTime-int64(now))
+	}
+	c.lastWallTime = wallTime
+}
+
+// Extrapolate returns what the observed clocks would show at now if they have not stepped, or zero if that is unknown.
+func (c *ObservedClock) Extrapolate(now time.Duration) int64 {
+	if c.origin == 0 {
+		return 0
+	}
+	return c.origin + int64(now)
 }
 
 // Reading is what a node knows of the time at one instant.
@@ -45,6 +70,8 @@ type Reading struct {
 	// IsContinuous means that this process has taken Last, so Elapsed is exact.
 	IsContinuous bool
 	SiteTime     SiteTime
+	// ExtrapolatedTime is from ObservedClock.Extrapolate.
+	ExtrapolatedTime int64
 }
 
 // GetUptime returns the present wire.ClockSample.Uptime.
@@ -85,7 +112,12 @@ func (r Reading) measureDowntime() time.Duration {
 	if r.IsContinuous || r.Last.GetMaxSiteTime() == 0 || r.SiteTime.ClockCount < 2 {
 		return 0
 	}
-	gap := time.Duration(r.SiteTime.Min - r.Last.MaxSiteTime)
+	end := r.SiteTime.Min
+	if r.ExtrapolatedTime != 0 && end > r.ExtrapolatedTime+int64(maxObservationDelay) {
+		// The clocks have stepped, or are ahead of the former primary's.
+		end = r.ExtrapolatedTime
+	}
+	gap := time.Duration(end - r.Last.MaxSiteTime)
 	if gap >= MaxDowntime {
 		return 0
 	}

@@ -121,6 +121,7 @@ func (h *horizon) getTimestamp() uint64 {
 // getReading returns the present time. Its Last is nil until a sample has been read.
 func (c *clockTask) getReading() retention.Reading {
 	reading := retention.Reading{Last: c.last.sample, IsContinuous: c.last.isOwn, SiteTime: c.gateway.GetSiteTime()}
+	reading.ExtrapolatedTime = c.primaryClock.Extrapolate(c.env.Now())
 	if reading.Last != nil {
 		reading.Elapsed = c.env.Now() - c.last.time
 	}
@@ -138,6 +139,7 @@ func (c *clockTask) readLastSample() {
 		case !bytes.Equal(rows[0].Value, c.last.value):
 			c.last = observedSample{sample: decodeSample(rows[0]), value: rows[0].Value, time: c.env.Now()}
 		}
+		c.primaryClock.Observe(c.last.sample.GetMaxSiteTime(), c.last.time)
 		reading := c.getReading()
 		c.reportUnconfirmedTime(reading)
 		isSampler := c.gateway.IsLocalLeader(kv.ShardOfKey([]byte(kv.ClockKeyPrefix), len(c.site.Shards))) && c.gateway.HasArchiveSpace()

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/catalog"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/retention"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
@@ -34,6 +35,8 @@ type Runner struct {
 	self    kv.NodeID
 	gateway *gateway.Gateway
 	site    *wire.SiteState
+	// primaryClock follows the samples or, in a standby, the cut. It outlasts a promotion.
+	primaryClock retention.ObservedClock
 	// The tasks belong to one role and timeline. They are replaced after a change, and their calls get no response.
 	clock  *clockTask
 	expiry *expiryTask
@@ -47,13 +50,27 @@ func NewRunner(env actor.Env, self kv.NodeID, target *gateway.Gateway) *Runner {
 
 // Receive implements actor.Actor.
 func (r *Runner) Receive(_ kv.NodeID, message wire.Message) {
-	site, isSiteState := message.(*wire.SiteState)
-	if !isSiteState {
-		return
+	switch message := message.(type) {
+	case *wire.SiteState:
+		r.setSiteState(message)
+	case *wire.SiteProgress:
+		// This site's own clocks may have dated the commits up to the fork.
+		if mode := r.site.GetMode(); mode.GetRole().IsStandby() && message.Timeline == mode.Timeline && message.VisibleCut > mode.ForkTimestamp {
+			r.primaryClock.Observe(message.VisibleWallTime, r.env.Now())
+		}
 	}
+}
+
+func (r *Runner) setSiteState(site *wire.SiteState) {
 	previous := r.site
 	r.site = site
 	if previous == nil || site.Mode.GetRole() != previous.Mode.GetRole() || site.GetClientTimeline() != previous.GetClientTimeline() {
+		if site.Mode.GetRole() == wire.Role_ROLE_STANDBY && site.Mode.Timeline != previous.GetMode().GetTimeline() {
+			// The site follows a new primary.
+			r.primaryClock = retention.ObservedClock{}
+		}
+		// The next wall time can have any age.
+		r.primaryClock.Observe(0, r.env.Now())
 		r.clock = &clockTask{Runner: r}
 		r.expiry = &expiryTask{Runner: r, passes: map[passKey]*expiryPass{}}
 		r.index = &indexTask{Runner: r, steps: map[indexStepKey]*indexStep{}}

@@ -35,6 +35,16 @@ var retentionMutants = []mutant{
 		replacement: `if r.Last.GetMaxSiteTime() == 0`,
 	},
 	{
+		name: "the other site's clocks prove an outage", test: "TestFastClocksOfOtherSiteEndNoPeriod",
+		original:    `r.primaryClock.Observe(message.VisibleWallTime, r.env.Now())`,
+		replacement: `r.primaryClock.Observe(0, r.env.Now())`,
+	},
+	{
+		name: "a clock step at a leader change counts as an outage", test: "TestStepOfAllClocksAtLeaderChangeEndsNoPeriod",
+		original:    `c.primaryClock.Observe(c.last.sample.GetMaxSiteTime(), c.last.time)`,
+		replacement: `c.primaryClock.Observe(0, c.last.time)`,
+	},
+	{
 		name: "one clock proves an outage", test: "TestOnlyClockOfNewPrimaryEndsNoPeriod",
 		original:    `r.SiteTime.ClockCount < 2 {`,
 		replacement: `r.SiteTime.ClockCount < 1 {`,

@@ -121,6 +121,46 @@ func TestStepOfAllClocksEndsNoPeriod(t *testing.T) {
 	})
 }
 
+func TestStepOfAllClocksAtLeaderChangeEndsNoPeriod(t *testing.T) {
+	runPolicyScript(t, siteShape{3, 3}, func(s *simulation, c policyClient) {
+		c.putOneRowPerRule(time.Hour)
+		for _, m := range s.listMembers(east) {
+			if m.wallClockOffset += 8 * time.Hour; m.instance.node.Gateway.IsLocalLeader(kv.ShardOfKey([]byte(kv.ClockKeyPrefix), s.scenario.deployment.ShardCount)) {
+				m.crash(true)
+			}
+		}
+		c.process.sleep(settleTime)
+		c.requireKeysAfter(11*time.Minute, "age", "field", "immutable")
+		c.requireKeysAfter(time.Hour, "immutable")
+	})
+}
+
+func TestFastClocksOfOtherSiteEndNoPeriod(t *testing.T) {
+	runPolicyScript(t, siteShape{3, 3}, func(s *simulation, c policyClient) {
+		for _, m := range s.listMembers(west) {
+			m.wallClockOffset = 8 * time.Hour
+		}
+		c.putOneRowPerRule(2 * time.Hour)
+		for _, site := range []string{east, west} {
+			s.requireProcedure(c.process, s.listMembers(site)[0], pb.ProcedureKind_SWITCHOVER)
+			c.process.sleep(settleTime)
+			c.requireKeysAfter(21*time.Minute, "age", "field", "immutable")
+		}
+		for _, m := range s.listMembers(east) {
+			m.crash(true)
+		}
+		s.requireProcedure(c.process, s.listMembers(west)[0], pb.ProcedureKind_PROMOTE)
+		for _, m := range s.listMembers(east) {
+			m.start()
+		}
+		s.healFaults()
+		s.waitForRoles(c.process)
+		c.process.sleep(settleTime)
+		c.requireKeysAfter(21*time.Minute, "age", "field", "immutable")
+		c.requireKeysAfter(80*time.Minute, "immutable")
+	})
+}
+
 func TestOutageCountsOnlyTowardsTTLs(t *testing.T) {
 	for outage, expected := range map[time.Duration][]string{2 * time.Hour: {"immutable"}, 25 * time.Hour: {"age", "field", "immutable"}} {
 		runPolicyScript(t, siteShape{3, 3}, func(s *simulation, c policyClient) {
