@@ -115,6 +115,11 @@ func (a adminService) tryChangeCatalog(ctx context.Context, prefix []byte, maySh
 		return 0, convertError(&pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: err.Error()})
 	}
 	response, err := a.server.frontend.callGateway(ctx, &pb.Request{Commit: request}, true)
+	if findErrorCode(err) == pb.Error_OUTCOME_UNKNOWN {
+		// The command line and the audit log show only the message, and a new TTL may already be deleting rows.
+		message := "the change may be in effect, which `plimsoll policy list` shows: " + status.Convert(err).Message()
+		err = convertError(&pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: message})
+	}
 	return response.GetCommit().GetDurability(), err
 }
 
