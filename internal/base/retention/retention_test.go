@@ -50,6 +50,30 @@ func TestSampleCountsOnlyProvenTime(t *testing.T) {
 	}
 }
 
+func TestObservedClockBoundsAnOutage(t *testing.T) {
+	const outage = time.Hour
+	for name, test := range map[string]struct {
+		observedOffsets         []time.Duration
+		clockError, expectedAge time.Duration
+	}{
+		"right clocks":            {[]time.Duration{-time.Second, 0}, 0, outage},
+		"fast clocks":             {[]time.Duration{-time.Second, 0}, 8 * time.Hour, outage},
+		"a later old wall time":   {[]time.Duration{-time.Second, 0, -time.Minute}, 8 * time.Hour, outage},
+		"only one old wall time":  {[]time.Duration{-time.Minute, -time.Minute}, 0, outage},
+		"only two old wall times": {[]time.Duration{-2 * time.Minute, -time.Minute}, 0, outage - time.Minute},
+	} {
+		var clock retention.ObservedClock
+		for _, offset := range test.observedOffsets {
+			clock.Observe(origin.Add(offset).UnixNano(), time.Second)
+		}
+		reading := retention.Reading{
+			Last:     retention.Reading{SiteTime: newSiteTime(0, 3)}.NewSample(1, 0),
+			SiteTime: newSiteTime(outage+test.clockError, 3), ExtrapolatedTime: clock.Extrapolate(time.Second + outage),
+		}
+		require.Equal(t, test.expectedAge, time.Duration(reading.NewSample(2, 0).Age), name)
+	}
+}
+
 // One of the clocks is wrong by any amount at any time, and sometimes it is the only one.
 func TestOneWrongClockAdvancesNoReading(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

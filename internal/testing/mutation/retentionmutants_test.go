@@ -30,7 +30,7 @@ var retentionMutants = []mutant{
 		replacement: `false && missing > 0`,
 	},
 	{
-		name: "a clock step counts as an outage", test: "TestStepOfAllClocksEndsNoPeriod",
+		name: "a clock step counts as an outage", test: "TestSampleCountsOnlyProvenTime",
 		original:    `if r.IsContinuous || r.Last.GetMaxSiteTime() == 0`,
 		replacement: `if r.Last.GetMaxSiteTime() == 0`,
 	},
@@ -45,7 +45,7 @@ var retentionMutants = []mutant{
 		replacement: `c.primaryClock.Observe(0, c.last.time)`,
 	},
 	{
-		name: "one clock proves an outage", test: "TestOnlyClockOfNewPrimaryEndsNoPeriod",
+		name: "one clock proves an outage", test: "TestSampleCountsOnlyProvenTime",
 		original:    `r.SiteTime.ClockCount < 2 {`,
 		replacement: `r.SiteTime.ClockCount < 1 {`,
 	},
