@@ -8,6 +8,7 @@ The open bugs are the [known issues](../../docs/reference/known-issues.md).
 - [A primary that was initialized from a backup again could not rejoin](seeded-primary-cannot-rejoin.md)
 - [A switchover to a site with fast clocks expired rows early](fast-standby-clocks-expire-rows.md)
 - [`policy set` reported a plain error for a change that was in effect](policy-error-hides-change.md)
+- [A new clock sample could count as old](new-sample-becomes-horizon.md)
 - [Nothing expired after `site detach`](detached-site-never-expires.md)
 - [A resumed `import` reverted later writes](resumed-job-reverts-later-writes.md)
 - [A restart without `--retention` pruned a five-year backup to a week](restart-shortens-retention.md)

@@ -80,6 +80,12 @@ func (r Reading) GetUptime() time.Duration { return time.Duration(r.Last.GetUpti
 // GetAge returns the present wire.ClockSample.Age.
 func (r Reading) GetAge() time.Duration { return time.Duration(r.Last.GetAge()) + r.Elapsed }
 
+// GetMaxHorizonAge returns the highest wire.ClockSample.Age of a sample that is at least period old.
+// That excludes the successors of r.Last, whose sampler may have measured less time since then than r.Elapsed.
+func (r Reading) GetMaxHorizonAge(period time.Duration) time.Duration {
+	return min(r.GetAge()-period, time.Duration(r.Last.GetAge()))
+}
+
 // GetTrustedTime returns a Unix time in nanoseconds that has passed. It requires r.Last.
 func (r Reading) GetTrustedTime() int64 {
 	return min(r.Last.TrustedTime+int64(r.Elapsed), r.SiteTime.Min)

@@ -50,6 +50,16 @@ func TestSampleCountsOnlyProvenTime(t *testing.T) {
 	}
 }
 
+// One node has waited an hour for the successor of a sample. It is taken by a node that has just started.
+func TestNewSampleIsNoHorizon(t *testing.T) {
+	last := &wire.ClockSample{Age: int64(day), Uptime: int64(day)}
+	waiting := retention.Reading{Last: last, Elapsed: time.Hour}
+	successor := retention.Reading{Last: last, Elapsed: time.Second}.NewSample(2, 0)
+	require.Less(t, waiting.GetMaxHorizonAge(time.Minute), time.Duration(successor.Age))
+	require.Equal(t, day, waiting.GetMaxHorizonAge(time.Minute))
+	require.Equal(t, day-time.Hour, waiting.GetMaxHorizonAge(2*time.Hour))
+}
+
 func TestObservedClockBoundsAnOutage(t *testing.T) {
 	const outage = time.Hour
 	for name, test := range map[string]struct {

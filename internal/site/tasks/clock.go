@@ -213,7 +213,7 @@ func (c *clockTask) thinSamples(next *wire.ClockSample, commit *pb.CommitRequest
 func (c *clockTask) searchHorizons(index int) {
 	for ; index < len(c.horizons) && c.last.sample != nil; index++ {
 		if h, age := c.horizons[index], c.getReading().GetAge(); age >= h.nextSearchAge {
-			c.searchHorizon(h, age-h.period, func() {
+			c.searchHorizon(h, c.getReading().GetMaxHorizonAge(h.period), func() {
 				h.nextSearchAge = age + min(h.period/64, timing.MaxHorizonInterval)
 				c.searchHorizons(index + 1)
 			})

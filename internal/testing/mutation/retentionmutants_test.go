@@ -45,6 +45,11 @@ var retentionMutants = []mutant{
 		replacement: `c.primaryClock.Observe(0, c.last.time)`,
 	},
 	{
+		name: "an unread sample is a horizon", test: "TestNewSampleIsNoHorizon",
+		original:    `min(r.GetAge()-period, time.Duration(r.Last.GetAge()))`,
+		replacement: `r.GetAge() - period`,
+	},
+	{
 		name: "one clock proves an outage", test: "TestSampleCountsOnlyProvenTime",
 		original:    `r.SiteTime.ClockCount < 2 {`,
 		replacement: `r.SiteTime.ClockCount < 1 {`,
