@@ -36,10 +36,10 @@ run_quick_checks() {
   if [ -n "$sources" ]; then
     start_check go test ./internal/testing/mutation -run TestMutants -seeds 300 -files "$sources"
   fi
-  if [ -n "$(list_changed_files "$base" clients/java)" ]; then
+  if [ -n "$(list_changed_files "$base" clients/java api/plimsollv1/{kv,feed,reconcile}.proto)" ]; then
     start_check scripts/check-java-client.sh
   fi
-  if [ -n "$(list_changed_files "$base" clients/python api/plimsollv1/{kv,feed}.proto)" ]; then
+  if [ -n "$(list_changed_files "$base" clients/python api/plimsollv1/{kv,feed,reconcile}.proto)" ]; then
     start_check scripts/check-python-client.sh
   fi
   wait_for_checks
