@@ -20,7 +20,7 @@ and its [glossary](../docs/reference/glossary.md) has today's terms. Older entri
 | Verification | [Simulator](simulator.md), [drills](drills.md), [acceptance test](acceptance-test.md), [mutants](mutants.md), [code review](code-review.md), [a second review](review.md), [a review of the proofs](proof-review.md), [narrowing the simulator's exemptions](simulator-exemptions.md) |
 | Test infrastructure | [Load generator](load-generator.md), [link emulator](link-emulator.md), [local processes](local-processes.md) |
 | Structure | [Package layers](package-layers.md), [the manual](manual.md), [its contradictions](contradictions.md) |
-| Past measurements | [Baseline](baseline.md), [the peak](peak-results.md), [the first release](figures-of-4d6bfe6.md), [costs of single operations](operation-costs.md), [drill results](drill-results.md), [figures before version 3](figures-before-version-3.md), [the cost of version 3](cost-of-version-3.md), [of version 4](cost-of-version-4.md), [of version 5](cost-of-version-5.md), [version 4 against cf0baf1d](measurements-of-version-4.md) |
+| Past measurements | [Baseline](baseline.md), [the peak](peak-results.md), [the first release](figures-of-4d6bfe6.md), [costs of single operations](operation-costs.md), [drill results](drill-results.md), [figures before version 3](figures-before-version-3.md), [the cost of version 3](cost-of-version-3.md), [of version 4](cost-of-version-4.md), [of version 5](cost-of-version-5.md), [version 4 against cf0baf1d](measurements-of-version-4.md), [figures before version 6](figures-before-version-6.md) |
 
 ## Bugs
 

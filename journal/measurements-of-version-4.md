@@ -12,7 +12,7 @@ One 32-core machine cannot answer these. Both need more cores than it has, a dis
 
 ## 6 + 2 machines
 
-[Performance](../docs/reference/performance.md#separate-machines) has all 18 runs. Each set of machines ran both versions in turn, and the three sets ran at once.
+[The figures](figures-before-version-6.md#separate-machines) list all 18 runs. Each set of machines ran both versions in turn, and the three sets ran at once.
 
 In memory, the new code had the lower p99 in all three pairs. In the large run it had the higher one in the first three pairs, and in one of the next three.
 One version's p99 on one set varied by a factor of up to six, so the pairs settle nothing. The primaries were only 15 to 30% idle in the first three pairs, and many reported slow disks.

@@ -51,3 +51,29 @@ in which one machine lost over half of its cores to its host, and kept its leade
 - The disk sets the p99 of one machine: write fewer bytes, and let memory absorb a slow phase.
 - The CPU has no hot spot: remove objects, passes and hand-offs in every stage.
 - Separate machines wait: change how they get epochs, and move work off a slow one.
+
+## bd7126b2
+
+[Performance](../docs/reference/performance.md) has the totals beside 36b4e663, and [slow phases of the disk](slow-disk-phases.md#result) the stages on one machine.
+
+### 6 + 3 machines with 8 cores and TLS: 150,000 commits/s for 20 s, in memory
+
+The first run had a p50 of 24 and a p99 of 43, and the floor 10 and 21. The second had a p99 of 289.
+
+| Stage | First run: p50 | p99 | Second run: mean in a typical second | In the slowest |
+|---|---|---|---|---|
+| `commit` | 15.4 | 32.6 | 17.1 | 58.8 |
+| `epoch` | 6.1 | 14.1 | 7.1 | 20.9 |
+| `quorum` | 8.7 | 18.5 | 9.2 | 19.5 |
+| `log_sync` | 1.9 | 7.2 | 2.4 | 2.7 |
+| `proposal` | 0.1 | 4.5 | 0.9 | 1.1 |
+| `reply` | 0.6 | 3.3 | 1.0 | 1.8 |
+
+In the first run the primaries spent 12 to 27% of their time in user mode, 18 to 25% in the kernel and interrupts, and 37 to 60% idle. Each sent about 12,000 packets a second, and its log was syncing for 68 to 93% of the time.
+In the second, one primary's mean commit took 49 ms and the others' 18, although it had only 8% steal.
+
+### What follows
+
+- On separate machines the kernel takes as long as the process, and 1,500 commits/s cost 46% of the peak's CPU time. Packets and syncs are the fixed cost to remove.
+- `epoch` and `quorum` are sequential, and make up nearly all of a commit.
+- One machine falls behind once its host is busy. That needs a breakdown beside 36b4e663 under the same contention.
